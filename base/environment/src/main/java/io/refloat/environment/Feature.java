@@ -6,6 +6,20 @@ package io.refloat.environment;
  * of the constants means nothing, and they are grouped by subject.
  */
 public enum Feature {
+  // Every running cluster allows these. Only the replay of an older cluster's logs asks for them.
+
+  /** Retiring a file node must leave as many zones as the data needs. */
+  RETIREMENT_BY_ZONES(6),
+
+  /** Retired file nodes do not count when those zones are counted. */
+  ZONES_WITHOUT_RETIRED_NODES(9),
+
+  /** An undo compares only its own rows' history of limits, and not the whole table's. */
+  LIMITS_BY_RANGE(10),
+
+  /** A clone does not take its source's idempotency tokens for its own. */
+  CLONES_WITH_OWN_TOKENS(10),
+
   // The procedure log and the coordinator's snapshot
 
   /** Format 17 of the coordinator's snapshot. */

@@ -27,19 +27,14 @@ public final class VersionGate {
     return number == UNKNOWN ? Optional.empty() : Optional.of(new ClusterVersion(number));
   }
 
-  /** The same, or else the oldest at which a cluster can run. */
+  /** The same, or else the oldest at which this build runs. */
   public ClusterVersion activeAtLeast() {
-    return active().orElse(ClusterVersion.ROLLING_UPGRADES);
+    return active().orElse(supported.oldest());
   }
 
   /** Whether this process may write or send {@code feature}. */
   public boolean allows(Feature feature) {
     return activeAtLeast().allows(feature);
-  }
-
-  /** Whether this process may write or send what {@code version} introduced. */
-  public boolean allows(ClusterVersion version) {
-    return !version.isAfter(activeAtLeast());
   }
 
   /**

@@ -3,7 +3,7 @@ package io.refloat.environment;
 /** The cluster versions at which a build can be a node, both ends included. */
 public record VersionRange(ClusterVersion oldest, ClusterVersion newest) {
   public static final VersionRange OF_THIS_BUILD =
-      new VersionRange(ClusterVersion.ROLLING_UPGRADES, ClusterVersion.NEWEST);
+      new VersionRange(ClusterVersion.OLDEST_RUNNING, ClusterVersion.NEWEST);
 
   public static VersionRange of(int oldest, int newest) {
     return new VersionRange(new ClusterVersion(oldest), new ClusterVersion(newest));

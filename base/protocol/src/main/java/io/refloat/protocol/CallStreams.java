@@ -6,8 +6,6 @@ import com.google.protobuf.MessageLite;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.protobuf.ProtoUtils;
-import io.refloat.environment.ClusterVersion;
-import io.refloat.environment.VersionGate;
 import io.refloat.protocol.calls.Answered;
 import io.refloat.protocol.calls.Asked;
 import io.refloat.protocol.data.DataGrpc;
@@ -25,11 +23,10 @@ final class CallStreams {
           "refloat.files.group.CatalogPeer/AppendEntries",
           "refloat.files.group.CatalogPeer/Term",
           "refloat.files.Catalog/Heartbeat",
-          "refloat.files.Copies/Follow");
-
-  /** Rare in a healthy cluster, but among the most frequent where everything is late. */
-  private static final Set<String> SINCE_VERSION_10 =
-      Set.of("refloat.files.Lengths/Keep", "refloat.control.Membership/Witness");
+          "refloat.files.Copies/Follow",
+          // These are rare in a healthy cluster, but most frequent where everything is late.
+          "refloat.files.Lengths/Keep",
+          "refloat.control.Membership/Witness");
 
   /** Small calls for which clients' requests wait. */
   private static final Set<String> AWAITED =
@@ -45,18 +42,6 @@ final class CallStreams {
 
   private CallStreams() {}
 
-  private static boolean hasNoStreamInVersion5(MethodDescriptor<?, ?> method) {
-    return mayUseClientsLoops(method) || READS_OF_BLOCKS.equals(method.getFullMethodName());
-  }
-
-  /** Whether a caller uses the stream that a port {@linkplain #mayShare offers}. */
-  static boolean shares(MethodDescriptor<?, ?> method, VersionGate version) {
-    if (SINCE_VERSION_10.contains(method.getFullMethodName())) {
-      return version.allows(ClusterVersion.V10);
-    }
-    return hasNoStreamInVersion5(method) ? version.allows(ClusterVersion.V6) : mayShare(method);
-  }
-
   /**
    * Only calls that one process makes to another several times a second gain: clients' reads and
    * writes, and the calls that never cease.
@@ -64,8 +49,8 @@ final class CallStreams {
   static boolean mayShare(MethodDescriptor<?, ?> method) {
     return isOfClients(method)
         || CEASELESS.contains(method.getFullMethodName())
-        || SINCE_VERSION_10.contains(method.getFullMethodName())
-        || hasNoStreamInVersion5(method);
+        || mayUseClientsLoops(method)
+        || READS_OF_BLOCKS.equals(method.getFullMethodName());
   }
 
   /**

@@ -72,7 +72,7 @@ public final class DraftedOpens {
     return whole.build();
   }
 
-  /** The request with just what is to be read ahead, which is the form of cluster version 6. */
+  /** The request with just what is to be read ahead. */
   public static PrepareRequest withoutDraft(PrepareRequest request) {
     PrepareRequest.Builder reads = request.toBuilder().clearOpens().clearDraft();
     for (ShardCommand command : request.getOpensList()) {

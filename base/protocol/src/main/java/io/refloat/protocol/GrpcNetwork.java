@@ -138,7 +138,7 @@ public final class GrpcNetwork implements Network, Network.Gradual {
 
   private <Q, R> CompletableFuture<R> send(
       Address to, MethodDescriptor<Q, R> method, Q request, RetryPatience patience) {
-    if (!CallStreams.shares(method, version)
+    if (!CallStreams.mayShare(method)
         || !(request instanceof MessageLite)
         || LargeRequestAdmission.isLarge(request)) {
       return peer(to).callAlone(method, request, patience);

@@ -3,7 +3,6 @@ package io.refloat.protocol;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.awaitility.Awaitility.await;
 
-import io.refloat.environment.ClusterVersion;
 import io.refloat.protocol.control.ClockReport;
 import io.refloat.protocol.control.HostingGrpc;
 import io.refloat.protocol.control.WitnessRequest;
@@ -28,7 +27,7 @@ class LoopConnectionsTest {
     try (var server = new GrpcNetwork();
         var others = new GrpcNetwork()) {
       server.usePortLoops();
-      server.version().learn(ClusterVersion.V6);
+
       Network.Listener witness = others.listen(ANY_PORT, witnessing);
       var scans =
           new Routes().add(DataGrpc.getScanMethod(), request -> ask(server, witness.address()));

@@ -81,7 +81,7 @@ public final class Admin {
   private final Environment environment;
   private final Executor callbacks;
   private final AgeLimitCheck ageLimits;
-  private final UndoCheck undo = new UndoCheck();
+
   private final Duration timeout;
   private final Receipts receipts;
 
@@ -220,18 +220,8 @@ public final class Admin {
     CompletableFuture<SubmitReply> reply =
         ageLimits
             .of(named, () -> unless(left, () -> call(AdminGrpc.getListTablesMethod(), list)))
-            .thenCompose(checked -> send(named, left));
+            .thenCompose(checked -> change(AdminGrpc.getSubmitMethod(), named, left));
     return RefloatException.translating(reply.thenApply(receipts::submitted), true, completer);
-  }
-
-  private CompletableFuture<SubmitReply> send(SubmitRequest request, CompletableFuture<?> left) {
-    var status = GetStatusRequest.getDefaultInstance();
-    var upgrade = GetUpgradeStatusRequest.getDefaultInstance();
-    return undo.submit(
-        request,
-        () -> unless(left, () -> call(AdminGrpc.getGetStatusMethod(), status)),
-        () -> unless(left, () -> call(AdminGrpc.getGetUpgradeStatusMethod(), upgrade)),
-        allowed -> change(AdminGrpc.getSubmitMethod(), allowed, left));
   }
 
   /**

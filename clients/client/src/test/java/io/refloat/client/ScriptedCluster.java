@@ -67,7 +67,8 @@ final class ScriptedCluster {
     this.simulation = simulation;
     coordinator = simulation.node(COORDINATOR.host());
     var active = LocateReply.newBuilder().setActive(true).setGeneration(1).build();
-    var status = ClusterStatus.newBuilder().setClusterVersion(ClusterVersion.V9.number()).build();
+    var status =
+        ClusterStatus.newBuilder().setClusterVersion(ClusterVersion.NEWEST.number()).build();
     Routes routes =
         new Routes()
             .add(AdminGrpc.getLocateMethod(), _ -> completedFuture(active))

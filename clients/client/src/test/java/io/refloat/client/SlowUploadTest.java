@@ -3,7 +3,6 @@ package io.refloat.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.client.ScriptedCluster.Server;
-import io.refloat.environment.ClusterVersion;
 import io.refloat.protocol.data.Outcome;
 import io.refloat.protocol.data.Refusal;
 import io.refloat.protocol.data.WriteRequest;
@@ -37,9 +36,9 @@ class SlowUploadTest {
           var cluster = new ScriptedCluster(simulation);
           Server server = cluster.addServer();
           cluster.assign(1, "", "", server);
-          server.clusterVersion = ClusterVersion.V9.number();
+
           Table table = cluster.table();
-          table.write(RowChange.of("r").put("f", "q", "whose answer tells the version"));
+          table.write(RowChange.of("r").put("f", "q", "the first"));
           server.onChange =
               _ -> {
                 WriteRequest request = server.requests.getLast();

@@ -6,13 +6,13 @@ import com.google.bigtable.v2.PingAndWarmResponse;
 import io.refloat.client.ClientOptions;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.RefloatException;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Timeouts;
 import io.refloat.environment.VersionGate;
 import io.refloat.gateway.admin.BackupHandlers;
 import io.refloat.gateway.admin.TableAdminHandlers;
 import io.refloat.gateway.calls.CallDispatcher;
-import io.refloat.gateway.calls.FreshVersion;
 import io.refloat.gateway.calls.ResourceNames;
 import io.refloat.gateway.data.ReadHandlers;
 import io.refloat.gateway.data.WriteHandlers;
@@ -40,12 +40,11 @@ public final class BigtablePlugin implements GatewayPlugin {
     var options = ClientOptions.DEFAULT.withMaxOutstandingBytes(settings.memoryBytes());
     var client = RefloatClient.connect(settings.coordinators(), options, network, environment);
     var names = new ResourceNames(settings.instance());
-    var calls = new CallDispatcher(client, settings.memoryBytes(), network.version(), environment);
-    addData(calls, client, names, network.version(), environment);
-    var tables = new TableAdminHandlers(client.admin(), names, network.version());
+    var calls = new CallDispatcher(client, settings.memoryBytes(), environment);
+    addData(calls, client, names, environment);
+    var tables = new TableAdminHandlers(client.admin(), names);
     addAdmin(calls, tables);
-    addBackups(
-        calls, new BackupHandlers(client.admin(), tables, names, network.version(), environment));
+    addBackups(calls, new BackupHandlers(client.admin(), tables, names, environment));
 
     var ready = new AtomicBoolean();
     var self = DescribeReply.newBuilder().setName(settings.name()).setRack(settings.rack()).build();
@@ -84,13 +83,9 @@ public final class BigtablePlugin implements GatewayPlugin {
   }
 
   private static void addData(
-      CallDispatcher calls,
-      RefloatClient client,
-      ResourceNames names,
-      VersionGate version,
-      Environment environment) {
-    var reads = new ReadHandlers(client, names, version);
-    var writes = new WriteHandlers(client, names, version, environment);
+      CallDispatcher calls, RefloatClient client, ResourceNames names, Environment environment) {
+    var reads = new ReadHandlers(client, names);
+    var writes = new WriteHandlers(client, names, environment);
     calls.addStreaming(BigtableGrpc.getReadRowsMethod(), reads::readRows);
     calls.addStreaming(BigtableGrpc.getSampleRowKeysMethod(), reads::sampleRowKeys);
     calls.addUnary(BigtableGrpc.getMutateRowMethod(), writes::mutateRow);
@@ -133,7 +128,7 @@ public final class BigtablePlugin implements GatewayPlugin {
     try {
       while (!reached.get()) {
         try {
-          new FreshVersion(version, client.admin()).refresh();
+          var _ = version.learn(new ClusterVersion(client.admin().status().getClusterVersion()));
           reached.set(true);
         } catch (RefloatException e) {
           log.warn("Waiting for a coordinator: {}", e.getMessage());

@@ -15,7 +15,6 @@ import com.google.bigtable.v2.Mutation;
 import com.google.protobuf.ByteString;
 import io.grpc.Metadata;
 import io.grpc.Status;
-import io.refloat.environment.ClusterVersion;
 import io.refloat.gateway.calls.CallDispatcher;
 import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.CallerPings;
@@ -245,7 +244,6 @@ class AbandonedAttemptTest {
   void theStoreIsToldWhenTheCallerLastWaitedAndWhenItTriedAgain() {
     run(
         (simulation, store, gateway) -> {
-          store.nodeOf("first").network().version().learn(ClusterVersion.V10);
           for (String attempt : List.of("0", "1")) {
             var headers = new Metadata();
             headers.put(
@@ -264,12 +262,9 @@ class AbandonedAttemptTest {
   }
 
   @Test
-  void aGatewayThatWasIdleThroughAnUpgradeAttendsItsNextOperation() {
+  void aGatewayThatHasHeardOfNoVersionAttendsItsOperations() {
     run(
         (simulation, store, gateway) -> {
-          store.nodeOf("first").network().version().learn(ClusterVersion.V9);
-          store.version = ClusterVersion.V10;
-
           assertThat(dropTable(gateway).status.get().isOk()).isTrue();
 
           assertThat(store.submissions.getFirst().getAttendedSinceMicros()).isPositive();
@@ -277,10 +272,9 @@ class AbandonedAttemptTest {
   }
 
   @Test
-  void andTakesItsNextIdempotencyToken() {
+  void andTakesIdempotencyTokens() {
     run(
         (simulation, store, gateway) -> {
-          store.nodeOf("first").network().version().learn(ClusterVersion.V8);
           var request =
               MutateRowRequest.newBuilder()
                   .setTableName(GatewayCluster.resource("t"))

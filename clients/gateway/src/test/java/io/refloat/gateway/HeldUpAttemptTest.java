@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.bigtable.v2.FeatureFlags;
 import io.grpc.Attributes;
 import io.grpc.Metadata;
-import io.refloat.environment.ClusterVersion;
 import io.refloat.gateway.calls.CallDispatcher;
 import io.refloat.knownbug.KnownBug;
 import io.refloat.simulation.Simulation;
@@ -174,21 +173,19 @@ class HeldUpAttemptTest {
         });
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {6, 7})
-  void serversHearOfACallersClockOnlyOnceAllOfThemUnderstandThat(int version) {
+  @Test
+  void serversHearOfACallersClock() {
     Simulation.run(
         1,
         simulation -> {
           var caller = new Caller(simulation);
-          var _ =
-              caller.store.nodeOf("gateway").network().version().learn(new ClusterVersion(version));
+
           Metadata attempt = caller.beginAttempt();
           simulation.driver().sleep(ofSeconds(3));
 
           caller.deliver("slow", attempt);
 
-          assertThat(caller.store.aheadMicros.getFirst() != 0).isEqualTo(version == 7);
+          assertThat(caller.store.aheadMicros.getFirst()).isNotZero();
         });
   }
 

@@ -77,9 +77,6 @@ final class SimulatedGateways {
 
   final List<SubmitRequest> submissions = new ArrayList<>();
 
-  /** What the coordinator says when it is asked. */
-  ClusterVersion version = ClusterVersion.V9;
-
   /** That of each operation. */
   final List<Long> deadlinesMillis = new ArrayList<>();
 
@@ -106,7 +103,9 @@ final class SimulatedGateways {
                 AdminGrpc.getGetStatusMethod(),
                 _ ->
                     completedFuture(
-                        ClusterStatus.newBuilder().setClusterVersion(version.number()).build()))
+                        ClusterStatus.newBuilder()
+                            .setClusterVersion(ClusterVersion.NEWEST.number())
+                            .build()))
             .add(
                 AdminGrpc.getGetTimeMethod(),
                 _ -> completedFuture(GetTimeReply.newBuilder().setMicros(1L << 40).build()))
@@ -134,14 +133,12 @@ final class SimulatedGateways {
     SimulatedNode node = nodeOf(name);
     var client = RefloatClient.connect(List.of(STORE), ClientOptions.DEFAULT, node.network(), node);
     var names = new ResourceNames(Optional.empty());
-    var writes = new WriteHandlers(client, names, node.network().version(), node);
-    var tables = new TableAdminHandlers(client.admin(), names, node.network().version());
-    var calls = new CallDispatcher(client, memoryBytes, node.network().version(), node);
+    var writes = new WriteHandlers(client, names, node);
+    var tables = new TableAdminHandlers(client.admin(), names);
+    var calls = new CallDispatcher(client, memoryBytes, node);
     calls.addUnary(BigtableGrpc.getMutateRowMethod(), writes::mutateRow);
     calls.addStreaming(BigtableGrpc.getMutateRowsMethod(), writes::mutateRows);
-    calls.addStreaming(
-        BigtableGrpc.getReadRowsMethod(),
-        new ReadHandlers(client, names, node.network().version())::readRows);
+    calls.addStreaming(BigtableGrpc.getReadRowsMethod(), new ReadHandlers(client, names)::readRows);
     calls.addUnary(BigtableTableAdminGrpc.getDeleteTableMethod(), tables::delete);
     return calls;
   }

@@ -1,6 +1,5 @@
 package io.refloat.backup;
 
-import io.refloat.environment.ClusterVersion;
 import io.refloat.protocol.backup.BackupFile;
 import io.refloat.protocol.backup.BackupHeader;
 import io.refloat.protocol.backup.BackupManifest;
@@ -119,10 +118,9 @@ public final class BackupRepository implements Closeable {
     clearLeftovers();
     requireNoRival(id, attemptsAt(id.name()));
     objects.writeMessage(id.headerKey(), header);
-    if (header.getClusterVersion() >= ClusterVersion.V9.number()) {
-      index(id);
-      indexOlderBackups();
-    }
+
+    index(id);
+    indexOlderBackups();
     List<BackupId> listed = attemptsAt(id.name());
     requireNoRival(id, listed);
     if (!listed.contains(id)) {

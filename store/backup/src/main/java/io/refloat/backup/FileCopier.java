@@ -2,11 +2,9 @@ package io.refloat.backup;
 
 import com.google.common.cache.CacheBuilder;
 import io.grpc.Status;
-import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Deadline;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Throttle;
-import io.refloat.environment.VersionGate;
 import io.refloat.protocol.Limits;
 import io.refloat.protocol.Routes;
 import io.refloat.protocol.backup.BackupFile;
@@ -46,7 +44,7 @@ public final class FileCopier {
   private static final Duration UNWANTED_AFTER = Limits.CALL_TIMEOUT.multipliedBy(4);
 
   private final SharedStorage storage;
-  private final VersionGate version;
+
   private final Environment environment;
   private final Throttle throttle;
   private final CopyLanes lanes;
@@ -62,8 +60,8 @@ public final class FileCopier {
 
   private record Batch(CompletableFuture<CopyFilesReply> reply, Deadline wanted) {}
 
-  public FileCopier(SharedStorage storage, VersionGate version, Environment environment) {
-    this.version = version;
+  public FileCopier(SharedStorage storage, Environment environment) {
+
     this.storage = storage;
     this.environment = environment;
     lanes = new CopyLanes(FILES_OF_A_SERVER, environment);
@@ -100,7 +98,7 @@ public final class FileCopier {
     var reply = CopyFilesReply.newBuilder();
     try (BackupRepository repository = new BackupLocation(request.getWhere()).open()) {
       repository.requireBegun(id);
-      var madeAt = new ClusterVersion(repository.header(id).getClusterVersion());
+
       CopyFilesRequest operation = request.toBuilder().clearFiles().build();
       Throttle own =
           paces.computeIfAbsent(operation, _ -> new Throttle(environment, Duration.ZERO));
@@ -111,7 +109,7 @@ public final class FileCopier {
               request.getFilesList(),
               (file, lane) -> {
                 var copy = new FileCopy(storage, repository, id, pace.andThen(_ -> lane.moved()));
-                return request.getRestore() ? copy.restore(file) : copy.backUp(file, madeAt);
+                return request.getRestore() ? copy.restore(file) : copy.backUp(file);
               }));
     } catch (IOException | RuntimeException e) {
       Status status = BackupException.mayPass(e) ? Status.UNAVAILABLE : Status.FAILED_PRECONDITION;
@@ -175,8 +173,8 @@ public final class FileCopier {
     own.pay(Throttle.nanosFor(bytes, request.getBytesPerSecond()));
     throttle.pay(Throttle.nanosFor(bytes, Math.max(request.getBytesPerSecond(), USUAL_RATE)));
     Batch batch = running.get(request);
-    // Before version 7 a coordinator asks only once.
-    if (batch != null && batch.wanted().hasPassed() && version.allows(ClusterVersion.V7)) {
+
+    if (batch != null && batch.wanted().hasPassed()) {
       throw new StorageException(
           StorageException.Reason.UNAVAILABLE, "nobody asks for this batch any more");
     }

@@ -3,7 +3,6 @@ package io.refloat.backup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
-import io.refloat.environment.ClusterVersion;
 import io.refloat.protocol.backup.BackupFile;
 import io.refloat.storage.FileReader;
 import io.refloat.storage.FileWriter;
@@ -24,16 +23,14 @@ record FileCopy(SharedStorage storage, BackupRepository repository, BackupId id,
   private static final int FINGERPRINT_BYTES = 16 << 10;
 
   /** Takes the version in the backup's header, which the cluster may have passed since. */
-  BackupFile backUp(BackupFile file, ClusterVersion version) throws IOException {
+  BackupFile backUp(BackupFile file) throws IOException {
     FileReader reader = storage.openFile(new StoragePath(file.getPath()));
     BackupFile.Builder copied = file.toBuilder().setBytes(reader.length());
     String fingerprint = fingerprint(file.getPath(), reader);
     if (file.getKey().contains(fingerprint) && canShare(file.getKey(), reader.length())) {
       return copied.build();
     }
-    String key =
-        id.fileKey(fingerprint)
-            + (ClusterVersion.V7.isAfter(version) ? "" : ObjectChecksum.BY_PIECES);
+    String key = id.fileKey(fingerprint) + ObjectChecksum.BY_PIECES;
     if (!isSound(key, reader.length())) {
       repository.requireBegun(id);
       repository.objects().write(key, sink -> readAll(reader, paced(sink)));

@@ -10,8 +10,6 @@ import io.refloat.backup.BackupRepository.Entry;
 import io.refloat.backup.BackupRepository.State;
 import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
-import io.refloat.environment.VersionGate;
-import io.refloat.environment.VersionRange;
 import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.backup.BackupFile;
 import io.refloat.protocol.backup.BackupHeader;
@@ -53,8 +51,7 @@ public abstract class RepositoryContract {
 
   private final Environment environment = Environment.system();
   private final MemoryStorage storage = new MemoryStorage(environment).connect(environment);
-  private final FileCopier copier =
-      new FileCopier(storage, new VersionGate(VersionRange.OF_THIS_BUILD), environment);
+  private final FileCopier copier = new FileCopier(storage, environment);
   private final Random random = new Random(1);
   private long bytesPerSecond = Long.MAX_VALUE;
   private int attempts;
@@ -294,7 +291,7 @@ public abstract class RepositoryContract {
 
     var copy = new FileCopy(storage, new BackupRepository(withRule), id, _ -> {});
 
-    assertThat(copy.backUp(earlier, ClusterVersion.NEWEST).getKey()).contains(id.attempt());
+    assertThat(copy.backUp(earlier).getKey()).contains(id.attempt());
   }
 
   @Test

@@ -14,7 +14,6 @@ import io.refloat.coordinator.state.ClusterImage;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.time.EnginePace;
 import io.refloat.coordinator.time.Timekeeping;
-import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Metrics;
 import io.refloat.environment.SilenceFeed;
@@ -342,7 +341,7 @@ public final class Coordinator implements AutoCloseable {
   }
 
   private LocateReply locate(LocateRequest request, RunnerStatus status) {
-    return request.hasStandby() && status.active() && version.allows(ClusterVersion.V6)
+    return request.hasStandby() && status.active()
         ? topology.describeIn(locate(status).toBuilder().setClusterVersion(activeVersion()))
         : locate(status);
   }

@@ -12,7 +12,6 @@ import io.refloat.coordinator.api.OutageRecorder;
 import io.refloat.coordinator.api.ShardCutter;
 import io.refloat.coordinator.api.StagingService;
 import io.refloat.coordinator.assignment.AssignmentDriver;
-import io.refloat.coordinator.assignment.LeaseExpiries;
 import io.refloat.coordinator.assignment.SchemaSpreader;
 import io.refloat.coordinator.assignment.WalSplitPlanner;
 import io.refloat.coordinator.backup.TransferRunner;
@@ -120,11 +119,11 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
             term.environment().metrics(), detector, term::nanos, RecoverServer::declareDead);
     lost = new LostAssignments(term, evictions);
     var muster = new PlacementGate(detector, term.timeouts(), lost.rollCall(), lost::holdsBack);
-    var leases = new LeaseExpiries(term.environment());
+
     vigil = new LivenessMonitor(term, detector, evictions, topology, this::prepareForLossOf);
     time = new Timekeeping(term, clocks, settings.trustClocks(), vigil::evictSilent);
     var tails = new WalSplitPlanner(detector, settings.shortTailBytes());
-    assignments = new AssignmentDriver(term, detector, muster, loads, leases, tails);
+    assignments = new AssignmentDriver(term, detector, muster, loads, tails);
     stopPreparing = term.silence().subscribe(silent -> planHeirsOf(silent.suspected()));
     balancer =
         new Balancer(

@@ -11,7 +11,6 @@ import io.refloat.procedure.runner.Runner;
 import io.refloat.procedure.runner.RunnerStatus;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
-import io.refloat.protocol.VersionMismatchException;
 import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.admin.CoordinatorIdentity;
 import io.refloat.protocol.admin.LocateReply;
@@ -212,9 +211,7 @@ final class FailoverMonitor implements AutoCloseable {
   }
 
   private void saw(Address active, @Nullable Throwable failure) {
-    if (VersionMismatchException.isFromBuildWithoutVersions(failure)) {
-      runner.takeOverFrom(generation);
-    }
+
     isAnswering = failure == null;
     hasAnswered |= isAnswering;
     refusals = failure != null && Network.refused(failure) ? refusals + 1 : 0;

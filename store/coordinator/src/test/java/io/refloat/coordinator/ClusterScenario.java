@@ -174,8 +174,7 @@ final class ClusterScenario implements Scenario<ClusterState, ClusterChange, Eff
   public void prepare(Transaction<ClusterState, ClusterChange, Effect> transaction) {
     for (int i = 1; i <= 3; i++) {
       var address = new Address("s" + i, 1);
-      transaction.change(
-          new ClusterChange.ServerJoined("s" + i, "r" + i, address, i, StandIn.LEASE));
+      transaction.change(new ClusterChange.ServerJoined("s" + i, "r" + i, address, i));
       transaction.change(new ClusterChange.ServerReady(new IncarnationId(i)));
       servers.add(
           outside.world.join(i, files -> requireNonNull(leadership).membership.recordFiles(files)));

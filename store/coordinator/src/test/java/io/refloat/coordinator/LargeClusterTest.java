@@ -22,7 +22,6 @@ import io.refloat.coordinator.state.SortedFileRef;
 import io.refloat.coordinator.time.EnginePace;
 import io.refloat.coordinator.time.Timekeeping;
 import io.refloat.coordinator.world.InstantWorld;
-import io.refloat.coordinator.world.StandIn;
 import io.refloat.coordinator.world.WorldStorage;
 import io.refloat.environment.Timeouts;
 import io.refloat.environment.clock.ProcessClocks;
@@ -120,8 +119,7 @@ class LargeClusterTest {
           for (int i = 1; i <= SERVERS; i++) {
             String rack = "r" + (i - 1) * RACKS / SERVERS;
             var address = new Address("s" + i, 1);
-            transaction.change(
-                new ClusterChange.ServerJoined("s" + i, rack, address, i, StandIn.LEASE));
+            transaction.change(new ClusterChange.ServerJoined("s" + i, rack, address, i));
             transaction.change(new ClusterChange.ServerReady(new IncarnationId(i)));
           }
         });

@@ -110,8 +110,7 @@ final class ReassignmentBenchmark implements Network {
   private void createCluster() throws InterruptedException {
     for (int i = 1; i <= servers; i++) {
       var id = new IncarnationId(i);
-      var joined =
-          new ClusterChange.ServerJoined("s" + i, "r" + i % RACKS, addressOf(i), i, Duration.ZERO);
+      var joined = new ClusterChange.ServerJoined("s" + i, "r" + i % RACKS, addressOf(i), i);
       storage.createLog(new StoragePath(StorageLayout.serverLog(i))).append(new byte[64 << 10]);
       engine.post(it -> List.of(joined, new ClusterChange.ServerReady(id)).forEach(it::change));
     }

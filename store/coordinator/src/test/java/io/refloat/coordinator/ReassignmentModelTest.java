@@ -241,8 +241,7 @@ class ReassignmentModelTest {
     private void createCluster(Transaction<ClusterState, ClusterChange, Effect> transaction) {
       for (int i = 1; i <= SERVERS; i++) {
         var address = new Address("s" + i, 1);
-        transaction.change(
-            new ClusterChange.ServerJoined("s" + i, "r" + i, address, i, StandIn.LEASE));
+        transaction.change(new ClusterChange.ServerJoined("s" + i, "r" + i, address, i));
         transaction.change(new ClusterChange.ServerReady(new IncarnationId(i)));
         servers.add(outside.world.join(i, it -> requireNonNull(leader).membership.recordFiles(it)));
         outside.serve(address, servers.getLast());

@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Orphans come back whoever else dies. In every run the stand-ins check that a shard serves only
- * when it has each acknowledged write once, and when no former owner's lease may be running.
+ * when it has each acknowledged write once, and when every former owner is fenced.
  */
 class RecoveryTest {
   @Test

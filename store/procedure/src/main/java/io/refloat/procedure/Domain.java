@@ -39,16 +39,6 @@ public interface Domain<S, C, E> {
   /** Writes all of the state to a buffered stream. */
   void writeSnapshot(S state, OutputStream out) throws IOException;
 
-  /** False while a build that looks for snapshots only in files may have to read this state. */
-  default boolean maySnapshotToLog(S state) {
-    return true;
-  }
-
-  /** False while a build that does not store {@link Step#elapsed} may have to read this state. */
-  default boolean mayStoreTimeInStep(S state) {
-    return true;
-  }
-
   /** Reads what {@link #writeSnapshot} wrote, from a buffered stream that ends where that did. */
   S readSnapshot(InputStream in) throws IOException;
 }

@@ -27,7 +27,7 @@ public interface Step<S, C, E> {
 
   /**
    * The time with an active process since this step first asked. Remembering begins the count anew.
-   * A restart does not, if {@link Domain#mayStoreTimeInStep}.
+   * A restart does not.
    */
   Duration elapsed();
 

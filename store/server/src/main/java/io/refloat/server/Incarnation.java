@@ -1,6 +1,5 @@
 package io.refloat.server;
 
-import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.StragglerRule;
 import io.refloat.protocol.control.InspectReply;
 import io.refloat.server.checkpoint.Checkpointer;
@@ -71,25 +70,15 @@ final class Incarnation {
             "Incarnation " + number + " of " + settings.identity().name(), process.environment());
     Executor afterTurn = process.network().afterTurn(process.environment());
     var beat = new GroupCommitTimer(settings.gather(), process.environment());
-    log =
-        new WriteAheadLog(
-            writer,
-            () -> process.network().version().allows(ClusterVersion.V7),
-            beat,
-            settings.timeouts().late(),
-            afterTurn,
-            lifetime);
+    log = new WriteAheadLog(writer, beat, settings.timeouts().late(), afterTurn, lifetime);
+
     var host =
         new HostingContext(
             lifetime,
             process.clock(),
             log,
             new FileReports(
-                number,
-                process.coordinator(),
-                settings.timeouts().forARecord(),
-                lifetime,
-                () -> process.network().version().allows(ClusterVersion.V9)),
+                number, process.coordinator(), settings.timeouts().forARecord(), lifetime),
             settings.flush().memoryBytes());
     var cache = new BlockCache(settings.blockCacheBytes(0), process.environment());
     var heldTables = new PinnedMemtables(process.environment());
@@ -151,8 +140,7 @@ final class Incarnation {
             settings.timeouts());
     commands = new CommandHandler(shards, host, opener, settings.mostShards());
 
-    TimeMarks.start(
-        shards, host, process.storage(), settings.timeouts(), process.network().version());
+    TimeMarks.start(shards, host, process.storage(), settings.timeouts());
     LocatorRefresher.start(shards, host, settings.timeouts().lastResort());
     var fenceCheck =
         new FenceCheck(
@@ -168,7 +156,7 @@ final class Incarnation {
             host.log(),
             shards,
             new WriteHandler(shards, host, upkeep, fenceCheck, number, process.network().version()),
-            new ReadHandler(shards, fenceCheck, process.network().version(), process.environment()),
+            new ReadHandler(shards, fenceCheck, process.environment()),
             new StorageClockCheck(
                 log,
                 settings.identity().rack(),

@@ -112,7 +112,6 @@ final class Incarnations {
             .setRack(settings.identity().rack())
             .setAddress(address.toString())
             .setToken(environment.random().nextLong())
-            .setLeaseMillis(Math.toIntExact(settings.lease().toMillis()))
             .setAfterIncarnation(lastEnded)
             .setAfterInternalError(hasEndedByBug(lastEnded))
             .build();

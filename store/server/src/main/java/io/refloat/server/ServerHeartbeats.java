@@ -92,7 +92,7 @@ final class ServerHeartbeats {
               .setIncarnation(incarnation)
               .setOversleptMillis(saturated(overslept.toMillis()))
               .setLogEditsEnd(host.log().editsEnd())
-              .setHighestEpoch(version.allows(ClusterVersion.V8) ? shards.highestEpoch() : 0)
+              .setHighestEpoch(shards.highestEpoch())
               .setClock(host.clock().report())
               .setLogStalledMillis(saturated(host.log().stalledFor().toMillis()))
               .setCatalogUnansweredMillis(saturated(probe.unansweredFor().toMillis()));

@@ -12,8 +12,6 @@ import java.util.List;
 /**
  * How a storage server is set up.
  *
- * @param lease how long the next owner of a shard waits after a fence. Earlier releases answered
- *     reads for so long after an append, but this one has storage confirm them all
  * @param gather the longest that small writes from many clients wait to share an append
  * @param heapBytes the memory that the server may plan with; what is not for memory tables is
  *     shared out by the methods below, with room left for the garbage collector
@@ -21,15 +19,11 @@ import java.util.List;
 public record ServerSettings(
     ServerIdentity identity,
     List<Address> coordinators,
-    Duration lease,
     Duration gather,
     long heapBytes,
     FlushThresholds flush,
     CheckpointPolicy ahead,
     Timeouts timeouts) {
-  public static final Duration DEFAULT_LEASE = Duration.ZERO;
-
-  private static final Duration MAX_LEASE = Duration.ofSeconds(10);
 
   /** What a shard takes beside its rows, above all while it waits to be opened. */
   private static final int HEAP_BYTES_PER_SHARD = 12 << 10;
@@ -40,11 +34,7 @@ public record ServerSettings(
   public ServerSettings {
     coordinators = List.copyOf(coordinators);
     require(!coordinators.isEmpty(), "a server needs the address of at least one coordinator");
-    require(
-        !lease.isNegative() && lease.compareTo(MAX_LEASE) <= 0,
-        "the read lease is between 0 and " + MAX_LEASE.toSeconds() + " s");
-    require(
-        lease.equals(Duration.ofMillis(lease.toMillis())), "the read lease is whole milliseconds");
+
     require(
         !gather.isNegative() && gather.compareTo(LingerPolicy.LONGEST_BEAT) <= 0,
         "writes gather for between 0 and " + LingerPolicy.LONGEST_BEAT.toMillis() + " ms");
@@ -60,7 +50,6 @@ public record ServerSettings(
     return new ServerSettings(
         identity,
         coordinators,
-        DEFAULT_LEASE,
         LingerPolicy.LONGEST_GAP,
         heap,
         FlushThresholds.forHeap(heap),
@@ -76,14 +65,8 @@ public record ServerSettings(
     return maxHeap - Math.clamp((128 << 20) - maxHeap / 8, 0, maxHeap / 4);
   }
 
-  public ServerSettings withLease(Duration lease) {
-    return new ServerSettings(
-        identity, coordinators, lease, gather, heapBytes, flush, ahead, timeouts);
-  }
-
   public ServerSettings withGather(Duration gather) {
-    return new ServerSettings(
-        identity, coordinators, lease, gather, heapBytes, flush, ahead, timeouts);
+    return new ServerSettings(identity, coordinators, gather, heapBytes, flush, ahead, timeouts);
   }
 
   /** Also resets the flush thresholds to those that suit this heap. */
@@ -91,7 +74,6 @@ public record ServerSettings(
     return new ServerSettings(
         identity,
         coordinators,
-        lease,
         gather,
         heapBytes,
         FlushThresholds.forHeap(heapBytes),
@@ -100,18 +82,15 @@ public record ServerSettings(
   }
 
   public ServerSettings withFlush(FlushThresholds flush) {
-    return new ServerSettings(
-        identity, coordinators, lease, gather, heapBytes, flush, ahead, timeouts);
+    return new ServerSettings(identity, coordinators, gather, heapBytes, flush, ahead, timeouts);
   }
 
   public ServerSettings withAhead(CheckpointPolicy ahead) {
-    return new ServerSettings(
-        identity, coordinators, lease, gather, heapBytes, flush, ahead, timeouts);
+    return new ServerSettings(identity, coordinators, gather, heapBytes, flush, ahead, timeouts);
   }
 
   public ServerSettings withTimeouts(Timeouts timeouts) {
-    return new ServerSettings(
-        identity, coordinators, lease, gather, heapBytes, flush, ahead, timeouts);
+    return new ServerSettings(identity, coordinators, gather, heapBytes, flush, ahead, timeouts);
   }
 
   /** Beyond these it refuses to open any, since to run out of memory would take them all away. */

@@ -67,7 +67,7 @@ public final class StorageServer implements AutoCloseable {
         ClientClocksGrpc.getCompareMethod(),
         new ClientClockService(process.clock().anchored(), environment, settings.timeouts())
             ::compare);
-    new FileCopier(process.storage(), process.network().version(), environment).addTo(routes);
+    new FileCopier(process.storage(), environment).addTo(routes);
     new StagedFileService(
             this::desk,
             process.clock(),

@@ -27,6 +27,9 @@ import io.refloat.storage.memory.Faults;
 import io.refloat.storage.memory.Faults.Call;
 import io.refloat.storage.memory.Faults.Fate;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -178,12 +181,12 @@ class CommandTest {
     Testbed.run(
         bed -> {
           TestServer server = bed.server("a");
-          ShardRecord shard = bed.assign(bed.newShard(), server);
+          ShardRecord shard = slowOrphans(bed, server, 1).getFirst();
           ShardCommand inquiry = inquiryAfter(shard.open());
           assertThat(server.command(inquiry)).isEqualTo(FAILED);
           assertThat(server.inspect().getOpenShards()).isZero();
 
-          server.begin(shard.open(ofSeconds(3)));
+          server.begin(shard.open());
           assertThat(server.begin(inquiry)).isEqualTo(WORKING);
           server.obey(inquiry);
           server.obey(shard.close());
@@ -216,13 +219,35 @@ class CommandTest {
     Testbed.run(
         bed -> {
           TestServer server = bed.server("a");
-          ShardCommand soon = bed.assign(bed.newShard(), server).open(ofSeconds(2));
-          ShardCommand later = bed.assign(bed.newShard(), server).open(ofSeconds(4));
+          List<ShardRecord> orphans = slowOrphans(bed, server, 1, 4);
+          ShardCommand soon = orphans.getFirst().open();
+          ShardCommand later = orphans.getLast().open();
 
           var request = server.request(soon, later).setWaitMillis(50).setIdleWaitMillis(10_000);
 
           assertThat(server.command(request)).containsExactly(DONE, WORKING);
         });
+  }
+
+  /** Each is assigned to the heir, which takes so many seconds to read its dead owner's log. */
+  private static List<ShardRecord> slowOrphans(Testbed bed, TestServer heir, int... seconds)
+      throws Exception {
+    var orphans = new ArrayList<ShardRecord>();
+    var fates = new HashMap<String, Fate>();
+    for (int delay : seconds) {
+      TestServer owner = bed.server("owner-" + delay);
+      ShardRecord shard = bed.newShardOn(owner);
+      owner.put(shard, "r", "old");
+      fates.put(owner.log().name(), new Fate.Succeed(ofSeconds(delay), Duration.ZERO));
+      owner.node().kill();
+      bed.orphan(owner.incarnation());
+      orphans.add(bed.assign(shard, heir));
+    }
+    heir.storage()
+        .inject(
+            (call, name) ->
+                call == Call.READ_LOG ? fates.getOrDefault(name, Fate.PROMPT) : Fate.PROMPT);
+    return orphans;
   }
 
   private static ShardCommand inquiryAfter(ShardCommand open) {
@@ -234,8 +259,8 @@ class CommandTest {
     Testbed.run(
         bed -> {
           TestServer server = bed.server("a");
-          ShardRecord shard = bed.assign(bed.newShard(), server);
-          ShardCommand first = shard.open(ofSeconds(3));
+          ShardRecord shard = slowOrphans(bed, server, 1).getFirst();
+          ShardCommand first = shard.open();
           server.begin(first);
 
           server.obey(bed.assign(shard, server).open());

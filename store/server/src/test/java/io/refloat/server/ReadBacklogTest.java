@@ -35,7 +35,7 @@ class ReadBacklogTest {
         1,
         (bed, server, shard) -> {
           server.put(shard, "r", "v");
-          // Too slow to keep a lease, so that every read waits for an append.
+          // Every read waits for an append.
           var slowly = new Fate.Succeed(ofMillis(250), ofMillis(250));
           server.storage().inject(Faults.on(Call.APPEND, "", slowly));
           bed.sleep(Duration.ofSeconds(2));
@@ -53,7 +53,7 @@ class ReadBacklogTest {
   }
 
   @Test
-  void whenAppendsAreSlowerThanTheLeaseAllWaitingReadsShareOne() {
+  void whenAppendsAreSlowAllWaitingReadsShareOne() {
     Testbed.runWithShard(
         1,
         (bed, server, shard) -> {

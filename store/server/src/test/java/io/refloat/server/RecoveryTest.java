@@ -2,7 +2,6 @@ package io.refloat.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.refloat.environment.ClusterVersion;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.control.CommandResult.State;
 import io.refloat.protocol.control.DeadLog;
@@ -63,7 +62,7 @@ class RecoveryTest {
         1,
         (bed, server, shard) -> {
           TestServer heir = bed.server("heir");
-          server.node().network().version().learn(ClusterVersion.V7);
+
           server
               .writeAll(
                   rows(500).stream().map(it -> bed.changes.put(shard, it, "v".repeat(20))).toList())
@@ -457,10 +456,12 @@ class RecoveryTest {
           List<ShardRecord> shards =
               Stream.generate(() -> bed.newShardOn(server)).limit(120).toList();
           writeRows(bed, server, shards, 0, 600);
-          long logBytes = server.inspect().getUnflushedBytes();
+          StoragePath log = server.log();
           server.node().kill();
 
           bed.orphan(server.incarnation());
+          long logBytes =
+              bed.storage.fenceLog(log).spans().stream().mapToLong(it -> it.bytes()).sum();
           var request = heir.request();
           shards.forEach(shard -> request.addCommands(bed.assign(shard, heir).open()));
 

@@ -269,8 +269,7 @@ class SchedulingTest {
     Testbed.run(
         3,
         bed -> {
-          TestServer server =
-              bed.server("a", settings -> settings.withHeap(64 << 20).withLease(Duration.ZERO));
+          TestServer server = bed.server("a", settings -> settings.withHeap(64 << 20));
           ShardRecord busy = bed.newShardOn(server);
           ShardRecord quiet = coldShardOfAnotherTable(bed, server);
           List<String> rows = IntStream.range(0, 40).mapToObj(i -> "r" + i).toList();
@@ -365,6 +364,8 @@ class SchedulingTest {
       Testbed bed, TestServer server, ShardRecord shard, int count) {
     List<String> rows = IntStream.range(0, count).mapToObj(i -> "r" + i).toList();
     for (String row : rows) {
+      // Or the index would show that no block has the family that is read.
+      server.write(bed.changes.increment(shard, row, 0));
       server.write(bed.changes.put(shard, row, "g", "v".repeat(17_000)));
     }
     bed.move(shard, server, server);

@@ -24,15 +24,6 @@ class ServerSettingsTest {
     assertThat(SETTINGS.withHeap(2L << 30).withFlush(tooHigh).flush()).isEqualTo(tooHigh);
   }
 
-  /** The coordinator is told the lease in milliseconds, and must never be told too little. */
-  @Test
-  void aLeaseIsWholeMillisecondsAndNotNegative() {
-    assertThatIllegalArgumentException()
-        .isThrownBy(() -> SETTINGS.withLease(Duration.ofNanos(1_500_000)));
-    assertThatIllegalArgumentException()
-        .isThrownBy(() -> SETTINGS.withLease(Duration.ofMillis(-1)));
-  }
-
   @Test
   void theCacheOfALargeHeapBorrowsFromIdleMemoryTablesUpToAThird() {
     var large = SETTINGS.withHeap(4L << 30);

@@ -11,7 +11,6 @@ import io.refloat.protocol.control.Open;
 import io.refloat.protocol.control.ShardCommand;
 import io.refloat.protocol.control.SortedFile;
 import io.refloat.protocol.table.KeyRange;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -75,20 +74,15 @@ final class ShardRecord {
     return true;
   }
 
-  ShardCommand open(Duration serveAfter) {
+  ShardCommand open() {
     return command()
         .setOpen(
             Open.newBuilder()
                 .setTableId(tableId)
                 .setRange(range)
                 .addAllFiles(files)
-                .addAllBequests(bequests)
-                .setServeAfterMillis((int) serveAfter.toMillis()))
+                .addAllBequests(bequests))
         .build();
-  }
-
-  ShardCommand open() {
-    return open(Duration.ZERO);
   }
 
   ShardCommand flush(long request) {

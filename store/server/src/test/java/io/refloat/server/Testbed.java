@@ -24,8 +24,6 @@ import java.util.function.UnaryOperator;
 
 /** Real servers over storage in memory, in virtual time, with the test as their coordinator. */
 final class Testbed {
-  /** The delays that the tests inject were chosen against it. */
-  static final Duration LEASE = Duration.ofMillis(200);
 
   static final TableSchema TABLE =
       TableSchema.newBuilder()
@@ -103,10 +101,7 @@ final class Testbed {
     client.inject(Faults.random(node, Duration.ofMillis(1), 0));
     var identity = new ServerIdentity(name, "rack", new Address(name, 1));
     ServerSettings settings =
-        tuning.apply(
-            ServerSettings.of(identity, List.of(coordinator.address))
-                .withHeap(1 << 30)
-                .withLease(LEASE));
+        tuning.apply(ServerSettings.of(identity, List.of(coordinator.address)).withHeap(1 << 30));
     StorageServer server =
         node.call(() -> StorageServer.start(settings, node, node.network(), wrap.apply(client)));
     await(name + " has joined", () -> coordinator.incarnationOf(name) > before);
@@ -144,7 +139,7 @@ final class Testbed {
   /** Fences an incarnation and reopens its shards, all on {@code heir}. */
   void recover(long dead, TestServer heir) {
     for (ShardRecord shard : orphan(dead)) {
-      heir.obey(assign(shard, heir).open(LEASE));
+      heir.obey(assign(shard, heir).open());
     }
   }
 

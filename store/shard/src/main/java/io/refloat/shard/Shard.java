@@ -39,7 +39,7 @@ import java.util.stream.IntStream;
 
 /**
  * One opening of one shard. It keeps no threads: every method runs on its caller's, and any number
- * of threads may call at once. Ownership, leases, size limits and back-pressure are the host's.
+ * of threads may call at once. Ownership, size limits and back-pressure are the host's.
  *
  * <p>Methods that touch storage fail with a {@code StorageException} or a {@code
  * CorruptDataException}, change nothing when they do, and may be called again.

@@ -1,7 +1,7 @@
 package io.refloat.shard;
 
-import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
+import io.refloat.environment.Feature;
 import io.refloat.shard.budget.MemoryBudget;
 import io.refloat.shard.file.BlockCache;
 import io.refloat.shard.file.FileLayout;
@@ -14,7 +14,7 @@ import java.util.function.Predicate;
 /**
  * What all the shards of one server share.
  *
- * @param version says whether what a version of the cluster introduced may be written
+ * @param version says whether the cluster's version allows a feature
  */
 public record ShardContext(
     Environment environment,
@@ -23,7 +23,7 @@ public record ShardContext(
     MemoryBudget budget,
     PinnedMemtables heldTables,
     ShardSettings settings,
-    Predicate<ClusterVersion> version) {
+    Predicate<Feature> version) {
   WriteHistory newHistory() {
     return new WriteHistory(settings.retryMemoryBytes());
   }
@@ -34,6 +34,6 @@ public record ShardContext(
 
   /** For a file that is made of so many stored bytes, which are 0 for what comes from memory. */
   FileLayout layout(long inputBytes) {
-    return FileLayout.of(settings.blockBytes(), inputBytes).allowedBy(version);
+    return FileLayout.of(settings.blockBytes(), inputBytes);
   }
 }

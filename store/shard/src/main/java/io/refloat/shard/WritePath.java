@@ -2,7 +2,6 @@ package io.refloat.shard;
 
 import static java.util.Objects.requireNonNull;
 
-import io.refloat.environment.ClusterVersion;
 import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.cells.TombstoneCounts;
 import io.refloat.shard.edit.EditBuilder;
@@ -297,7 +296,7 @@ final class WritePath {
     var builder =
         new EditBuilder(change, expiry, read.newest(), read.selected(), read.picked(), timestamp);
     horizons.cover(expiry);
-    if (builder.hasLaggingSender() && context.version().test(ClusterVersion.V8)) {
+    if (builder.hasLaggingSender()) {
       horizons.noteSender(builder);
     }
     byte[] bytes = builder.encode(nextSequence());

@@ -128,7 +128,7 @@ class ModelTest {
     }
 
     void runWithAnUpgrade() throws InterruptedException {
-      cluster.runAt(ClusterVersion.ROLLING_UPGRADES);
+      cluster.runAt(ClusterVersion.OLDEST_RUNNING);
       run(STEPS / 2);
       cluster.runAt(ClusterVersion.NEWEST);
       run(STEPS / 2);

@@ -24,7 +24,7 @@ class StoredFormatsTest {
     "CATALOG_COMMAND,    11, 29aabcaa",
     "CATALOG_SNAPSHOT,   11, 24fbc74e",
     "PROCEDURE_LOG,      11, 5535849f",
-    "PROCEDURE_SNAPSHOT, 11, a4b28fdc",
+    "PROCEDURE_SNAPSHOT, 11, d5486ce0",
   })
   void whatIsStoredChangesOnlyWithTheFormatsNumber(FuzzTargets stored, int format, String checksum)
       throws Exception {

@@ -5,9 +5,7 @@ import static io.refloat.protocol.Limits.LONGEST_TRANSFER;
 
 import com.google.common.primitives.Ints;
 import com.google.protobuf.Message;
-import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.RetryPatience;
-import io.refloat.environment.VersionGate;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.RemoteCaller;
@@ -125,9 +123,9 @@ enum RequestKind {
   CompletableFuture<Reply> send(Network network, Batch batch, ServerClockReadings clocks) {
     Message request =
         switch (this) {
-          case WRITE -> write(batch, clocks, network.version());
+          case WRITE -> write(batch, clocks);
           case GET -> read(batch);
-          case SCAN -> scan(batch, network.version());
+          case SCAN -> scan(batch);
         };
     return call(network, batch.server(), request, batch.longestCall());
   }
@@ -163,7 +161,7 @@ enum RequestKind {
     };
   }
 
-  private static WriteRequest write(Batch batch, ServerClockReadings clocks, VersionGate version) {
+  private static WriteRequest write(Batch batch, ServerClockReadings clocks) {
     var request =
         WriteRequest.newBuilder()
             .setLearnsFamilies(true)
@@ -178,9 +176,7 @@ enum RequestKind {
     if (batch.attempts().stream()
         .anyMatch(it -> ((Change) it.request.body).getTimeoutMillis() > 0)) {
       request.setSentAt(clocks.at(batch.server(), batch.nowNanos()));
-      if (version.allows(ClusterVersion.V9)) {
-        request.setMostTransitMillis(allowTransit(batch));
-      }
+      request.setMostTransitMillis(allowTransit(batch));
     }
     for (Attempt attempt : batch.attempts()) {
       Change.Builder change =
@@ -191,7 +187,7 @@ enum RequestKind {
                   .setStamp(attempt.stamp)
                   .setTimeoutMillis(batch.timeoutMillis(attempt));
       attempt.putFamilies(change::setFamilySet, change::setDroppedFamilies);
-      if (request.hasSentAt() && version.allows(ClusterVersion.V10)) {
+      if (request.hasSentAt()) {
         RemoteCaller caller = attempt.request.caller;
         caller.waitedAtNanos().ifPresent(it -> change.setWaitedMicrosAgo(batch.microsSince(it)));
         caller.retriedAtNanos().ifPresent(it -> change.setRetriedMicrosAgo(batch.microsSince(it)));
@@ -256,14 +252,14 @@ enum RequestKind {
     return request.build();
   }
 
-  private static ScanRequest scan(Batch batch, VersionGate version) {
+  private static ScanRequest scan(Batch batch) {
     Attempt only = batch.attempts().get(0);
     ScanRequest.Builder scan =
         ((ScanRequest) only.request.body)
             .toBuilder()
                 .setShardId(only.shardId)
-                .setAcceptsPackedRows(version.allows(ClusterVersion.V7))
-                .setAcceptsEmptyPieces(version.allows(ClusterVersion.V9))
+                .setAcceptsPackedRows(true)
+                .setAcceptsEmptyPieces(true)
                 .setAcceptsParts(true)
                 .setTimeoutMillis(batch.timeoutMillis(only));
     only.putFamilies(scan::setFamilySet, scan::setDroppedFamilies);

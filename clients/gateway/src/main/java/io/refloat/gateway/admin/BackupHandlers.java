@@ -29,13 +29,8 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.protobuf.ProtoUtils;
 import io.refloat.client.Admin;
-import io.refloat.client.FamilyChange;
 import io.refloat.client.OperationRequest;
-import io.refloat.client.RefloatException;
-import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
-import io.refloat.environment.VersionGate;
-import io.refloat.gateway.calls.FreshVersion;
 import io.refloat.gateway.calls.GatewayCall;
 import io.refloat.gateway.calls.ResourceNames;
 import io.refloat.gateway.calls.ResourceNames.BackupName;
@@ -82,17 +77,13 @@ public final class BackupHandlers {
 
   private final Admin admin;
   private final TableAdminHandlers tables;
-  private final FreshVersion version;
+
   private final ResourceNames names;
   private final Environment environment;
 
   public BackupHandlers(
-      Admin admin,
-      TableAdminHandlers tables,
-      ResourceNames names,
-      VersionGate version,
-      Environment environment) {
-    this.version = new FreshVersion(version, admin);
+      Admin admin, TableAdminHandlers tables, ResourceNames names, Environment environment) {
+
     this.admin = admin;
     this.tables = tables;
     this.names = names;
@@ -214,10 +205,7 @@ public final class BackupHandlers {
     OperationRequest clone =
         OperationRequest.cloneTable(name.id(), table).withMaxAge(Duration.ZERO);
     // In Bigtable a restored table inherits no rule for garbage.
-    long id =
-        version.allows(ClusterVersion.V10)
-            ? tables.run(clone.keepingAllVersions(), call)
-            : cloneAndThenAlter(clone, table, call);
+    long id = tables.run(clone.keepingAllVersions(), call);
     var origin =
         BackupInfo.newBuilder()
             .setBackup(source.getName())
@@ -236,30 +224,6 @@ public final class BackupHandlers {
                     .setSourceType(RestoreSourceType.BACKUP)
                     .setBackupInfo(origin));
     return done(resource, id, metadata.build(), made.build());
-  }
-
-  private long cloneAndThenAlter(OperationRequest clone, String table, GatewayCall call) {
-    long id = tables.run(clone, call);
-    try {
-      keepAllVersions(table, call);
-    } catch (RefloatException e) {
-      // Most other codes would say that nothing was done.
-      throw failure(
-          Status.UNKNOWN,
-          "the table is restored, but may have its limits on versions: " + e.getMessage());
-    }
-    return id;
-  }
-
-  private void keepAllVersions(String table, GatewayCall call) {
-    List<FamilyChange> lifted =
-        tables.inTurn(call, () -> admin.table(table)).families().stream()
-            .filter(family -> family.maxVersions() != Integer.MAX_VALUE)
-            .map(family -> FamilyChange.updating(family.withMaxVersions(Integer.MAX_VALUE)))
-            .toList();
-    if (!lifted.isEmpty()) {
-      tables.run(OperationRequest.changeFamilies(table, lifted, List.of()), call);
-    }
   }
 
   private BackupName nameIn(String cluster, String id) {

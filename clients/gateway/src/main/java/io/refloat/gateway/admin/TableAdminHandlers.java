@@ -21,9 +21,6 @@ import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatException;
 import io.refloat.client.TableInfo;
-import io.refloat.environment.ClusterVersion;
-import io.refloat.environment.VersionGate;
-import io.refloat.gateway.calls.FreshVersion;
 import io.refloat.gateway.calls.GatewayCall;
 import io.refloat.gateway.calls.ResourceNames;
 import io.refloat.protocol.RemoteCaller;
@@ -50,13 +47,12 @@ public final class TableAdminHandlers {
 
   private final Admin admin;
   private final ResourceNames names;
-  private final FreshVersion version;
 
   /** The size of the list of tables is known only once it is here, so one is fetched at a time. */
   private final Lock listing = new ReentrantLock(true);
 
-  public TableAdminHandlers(Admin admin, ResourceNames names, VersionGate version) {
-    this.version = new FreshVersion(version, admin);
+  public TableAdminHandlers(Admin admin, ResourceNames names) {
+
     this.admin = admin;
     this.names = names;
   }
@@ -161,7 +157,7 @@ public final class TableAdminHandlers {
     request.getModificationsList().forEach(changes::apply);
     changes
         .toOperation(table)
-        .map(operation -> version.allows(ClusterVersion.V9) ? operation.keepingTo(seen) : operation)
+        .map(operation -> operation.keepingTo(seen))
         .ifPresent(operation -> runDeleting(operation, call));
     try {
       return describe(request.getName(), lookUp(table, call));
@@ -182,7 +178,7 @@ public final class TableAdminHandlers {
   }
 
   private long run(OperationRequest operation, GatewayCall call, RemoteCaller caller) {
-    boolean attends = version.allows(ClusterVersion.V10);
+
     call.beginChange();
     OperationRequest timed =
         call.timeLeft()
@@ -192,8 +188,7 @@ public final class TableAdminHandlers {
             .map(operation::withDeadline)
             .orElse(operation)
             .withSubmitter(submitterOf(call));
-    return (attends ? admin.attend(timed, call.end(), caller) : admin.run(timed, call.end()))
-        .getId();
+    return admin.attend(timed, call.end(), caller).getId();
   }
 
   /**

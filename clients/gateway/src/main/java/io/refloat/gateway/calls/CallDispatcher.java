@@ -11,10 +11,8 @@ import io.grpc.ServerStreamTracer;
 import io.grpc.ServerTransportFilter;
 import io.grpc.Status;
 import io.refloat.client.RefloatClient;
-import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Metrics;
-import io.refloat.environment.VersionGate;
 import io.refloat.protocol.security.AccessControl;
 import io.refloat.protocol.security.AccessRole;
 import java.io.InputStream;
@@ -38,7 +36,7 @@ public final class CallDispatcher {
   private final Map<String, ServerServiceDefinition.Builder> services = new LinkedHashMap<>();
   private final RefloatClient client;
   private final CallMemory memory;
-  private final VersionGate version;
+
   private final LateAttempts lateAttempts;
   private final Environment environment;
 
@@ -47,9 +45,8 @@ public final class CallDispatcher {
     void handle(Q request, GatewayCall call, Consumer<R> responses);
   }
 
-  public CallDispatcher(
-      RefloatClient client, long memoryBytes, VersionGate version, Environment environment) {
-    this.version = version;
+  public CallDispatcher(RefloatClient client, long memoryBytes, Environment environment) {
+
     this.client = client;
     this.memory = new CallMemory(memoryBytes, environment);
     this.lateAttempts = new LateAttempts(environment);
@@ -74,9 +71,7 @@ public final class CallDispatcher {
               var call = GatewayCall.accept((ServerCall<?, MessageLite>) stream);
               showClock(headers, stream.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR));
               if (WRITES.contains(endpoint.name)) {
-                if (mayTellOfClocks()) {
-                  call.compareClocks(headers);
-                }
+                call.compareClocks(headers);
                 call.countDelay(lateAttempts, headers, stream.getAttributes());
               }
               call.finishAtDeadline();
@@ -84,11 +79,6 @@ public final class CallDispatcher {
               stream.request(2);
               return new RequestListener(endpoint, call);
             });
-  }
-
-  /** Older servers refuse such a write. In doubt that is better than one that expires early. */
-  private boolean mayTellOfClocks() {
-    return version.active().isEmpty() || version.allows(ClusterVersion.V7);
   }
 
   /** By host for short-lived callers, and by connection for those that share an address. */

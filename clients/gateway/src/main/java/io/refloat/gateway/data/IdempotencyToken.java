@@ -1,15 +1,10 @@
 package io.refloat.gateway.data;
 
-import static io.refloat.gateway.calls.CallStatuses.failure;
 import static io.refloat.gateway.calls.CallStatuses.invalid;
-import static io.refloat.gateway.calls.CallStatuses.unimplemented;
 
 import com.google.bigtable.v2.Idempotency;
 import com.google.protobuf.ByteString;
-import io.grpc.Status;
-import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
-import io.refloat.environment.VersionGate;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
@@ -25,17 +20,11 @@ record IdempotencyToken(ByteString token, long firstSentMillis) {
   private static final long MOST_SECONDS_AHEAD = 60;
 
   /** Empty if the caller has sent none. Throws if it cannot protect its write. */
-  static Optional<IdempotencyToken> of(
-      Idempotency given, VersionGate version, Environment environment) {
+  static Optional<IdempotencyToken> of(Idempotency given, Environment environment) {
     if (given.equals(Idempotency.getDefaultInstance())) {
       return Optional.empty();
     }
-    if (version.active().isEmpty()) {
-      throw failure(Status.UNAVAILABLE, "the gateway is starting, and has not begun this one");
-    }
-    if (!version.allows(ClusterVersion.V9)) {
-      throw unimplemented("idempotency below cluster version 9");
-    }
+
     if (given.getToken().size() < LEAST_BYTES) {
       throw invalid("an idempotency token has at least " + LEAST_BYTES + " bytes");
     }

@@ -12,13 +12,11 @@ import io.refloat.client.MissingFamilyException;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.ShardInfo;
 import io.refloat.client.Table;
-import io.refloat.environment.VersionGate;
 import io.refloat.gateway.calls.CallMemory.Reservation;
 import io.refloat.gateway.calls.GatewayCall;
 import io.refloat.gateway.calls.ResourceNames;
 import io.refloat.gateway.filter.CompiledFilter;
 import io.refloat.gateway.filter.CompiledFilter.Repeats;
-import io.refloat.gateway.filter.ServerFilters;
 import io.refloat.protocol.admin.ShardSize;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -33,13 +31,12 @@ public final class ReadHandlers {
 
   private final RefloatClient client;
   private final ResourceNames names;
-  private final VersionGate version;
 
   /** The size of a table's map is known only once it is here, so one is fetched at a time. */
   private final Lock sampling = new ReentrantLock(true);
 
-  public ReadHandlers(RefloatClient client, ResourceNames names, VersionGate version) {
-    this.version = version;
+  public ReadHandlers(RefloatClient client, ResourceNames names) {
+
     this.client = client;
     this.names = names;
   }
@@ -62,12 +59,12 @@ public final class ReadHandlers {
     }
     long limit = request.getRowsLimit() == 0 ? Long.MAX_VALUE : request.getRowsLimit();
     try (var meter = new CallFilterMeter(call)) {
-      ServerFilters servers = ServerFilters.at(version);
+
       MeantRead meant = HBaseScans.readAsMeant(request.getFilter(), call.library());
       Repeats repeats = call.library().isHBase() ? Repeats.DROPPED : Repeats.KEPT;
-      var filter = new CompiledFilter(meant.filter(), repeats, servers, meter);
+      var filter = new CompiledFilter(meant.filter(), repeats, meter);
       table.needOnly(filter::needs);
-      List<RowSpan> spans = RowSpan.allOf(request.getRows(), servers);
+      List<RowSpan> spans = RowSpan.allOf(request.getRows());
       new RowStream(
               table,
               spans,

@@ -6,7 +6,6 @@ import com.google.bigtable.v2.RowRangeOrBuilder;
 import com.google.bigtable.v2.RowSet;
 import com.google.protobuf.ByteString;
 import io.refloat.client.RowRange;
-import io.refloat.gateway.filter.ServerFilters;
 import io.refloat.protocol.Limits;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,17 +19,17 @@ record RowSpan(ByteString start, ByteString end, List<RowRange> ranges) {
   private static final int MOST_RANGES = 32;
 
   /** In order, none empty and no two overlapping. A set that names nothing means every row. */
-  static List<RowSpan> allOf(RowSet set, ServerFilters servers) {
+  static List<RowSpan> allOf(RowSet set) {
     var named = new ArrayList<RowRange>();
     set.getRowKeysList().forEach(key -> named.addAll(ofKey(key).ranges));
     set.getRowRangesList().forEach(range -> named.add(of(range)));
     List<RowRange> ranges = named.isEmpty() ? List.of(RowRange.ALL) : RowRange.union(named);
-    int most = servers == ServerFilters.ALL ? MOST_RANGES : 1;
+
     var spans = new ArrayList<RowSpan>();
     for (int from = 0, to = 1; from < ranges.size(); to++) {
       // Single rows are read by gets, which pass over files by their Bloom filters.
       if (to == ranges.size()
-          || to - from == most
+          || to - from == MOST_RANGES
           || isOneRow(ranges.get(from))
           || isOneRow(ranges.get(to))) {
         spans.add(over(ranges.subList(from, to)));

@@ -17,17 +17,13 @@ import com.google.protobuf.ByteString;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.Row;
 import io.refloat.client.Table;
-import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
-import io.refloat.environment.VersionGate;
 import io.refloat.gateway.calls.CallMemory.Reservation;
-import io.refloat.gateway.calls.FreshVersion;
 import io.refloat.gateway.calls.GatewayCall;
 import io.refloat.gateway.calls.ResourceNames;
 import io.refloat.gateway.data.RowTransactions.Decision;
 import io.refloat.gateway.filter.CompiledFilter;
 import io.refloat.gateway.filter.Pushdown;
-import io.refloat.gateway.filter.ServerFilters;
 import io.refloat.protocol.Limits;
 import java.time.Duration;
 import java.util.List;
@@ -35,7 +31,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /** MutateRow, MutateRows, CheckAndMutateRow and ReadModifyWriteRow. */
 public final class WriteHandlers {
@@ -44,13 +39,12 @@ public final class WriteHandlers {
 
   private final RefloatClient client;
   private final ResourceNames names;
-  private final VersionGate version;
+
   private final Environment environment;
   private final RowTransactions transactions;
 
-  public WriteHandlers(
-      RefloatClient client, ResourceNames names, VersionGate version, Environment environment) {
-    this.version = version;
+  public WriteHandlers(RefloatClient client, ResourceNames names, Environment environment) {
+
     this.client = client;
     this.names = names;
     this.environment = environment;
@@ -59,7 +53,6 @@ public final class WriteHandlers {
 
   public MutateRowResponse mutateRow(MutateRowRequest request, GatewayCall call) {
     Table table = table(request.getTableName(), request.getAppProfileId(), call);
-    learnVersionFor(Stream.of(request.getIdempotency()));
     apply(
         table,
         RowMutations.atLeastOne(
@@ -77,7 +70,6 @@ public final class WriteHandlers {
     if (request.getEntriesCount() == 0 || request.getEntriesCount() > Limits.MAX_BATCH_ITEMS) {
       throw invalid("a batch has from 1 to " + Limits.MAX_BATCH_ITEMS + " entries");
     }
-    learnVersionFor(request.getEntriesList().stream().map(MutateRowsRequest.Entry::getIdempotency));
     try (Reservation held = call.reserve()) {
       held.add(request.getEntriesCount() * BulkWrite.HEAP_PER_ENTRY);
       var bulk = new BulkWrite(request.getEntriesList(), this::tokenOf, call);
@@ -100,7 +92,7 @@ public final class WriteHandlers {
     // So that a mutation which is at fault is refused whichever way the predicate goes.
     List.of(ifTrue, ifFalse).forEach(branch -> branch.toChange(List.of()));
     try (var meter = new CallFilterMeter(call)) {
-      var predicate = new CompiledFilter(meant, ServerFilters.at(version), meter);
+      var predicate = new CompiledFilter(meant, meter);
       Pushdown needed =
           predicate
               .pushdownForMatching()
@@ -132,17 +124,8 @@ public final class WriteHandlers {
     return ReadModifyWriteRowResponse.newBuilder().setRow(changed).build();
   }
 
-  /** A refused token reaches no server, so no reply would ever tell of a version that takes it. */
-  private void learnVersionFor(Stream<Idempotency> tokens) {
-    if (version.active().isPresent()
-        && !version.allows(ClusterVersion.V9)
-        && tokens.anyMatch(it -> !it.getToken().isEmpty())) {
-      new FreshVersion(version, client.admin()).refresh();
-    }
-  }
-
   private Optional<IdempotencyToken> tokenOf(Idempotency given) {
-    return IdempotencyToken.of(given, version, environment);
+    return IdempotencyToken.of(given, environment);
   }
 
   private static boolean matches(CompiledFilter predicate, Row row, GatewayCall call) {

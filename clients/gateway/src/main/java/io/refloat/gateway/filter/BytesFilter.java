@@ -1,6 +1,7 @@
 package io.refloat.gateway.filter;
 
 import com.google.protobuf.ByteString;
+import io.refloat.protocol.Limits;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,21 @@ import org.jspecify.annotations.Nullable;
  */
 record BytesFilter(ByteInterval interval, @Nullable BigtableRegex regex) {
   static final BytesFilter ANY = new BytesFilter(ByteInterval.ALL, null);
+
+  /** Empty unless its bounds are short, since they are sent with every read. */
+  static Optional<BytesFilter> within(ByteInterval interval) {
+    return !interval.isEmpty() && interval.longerBound() <= Limits.MAX_QUALIFIER_BYTES
+        ? Optional.of(new BytesFilter(interval, null))
+        : Optional.empty();
+  }
+
+  /** Empty unless servers take the pattern for anything of up to so many bytes. */
+  static Optional<BytesFilter> matching(ByteString pattern, int longestBytes) {
+    var regex = new BigtableRegex(pattern);
+    return regex.suitsServers(longestBytes)
+        ? Optional.of(new BytesFilter(ByteInterval.ALL, regex))
+        : Optional.empty();
+  }
 
   /** Empty if servers cannot be asked for both at once. */
   Optional<BytesFilter> and(BytesFilter other) {

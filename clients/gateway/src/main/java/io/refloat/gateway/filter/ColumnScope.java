@@ -52,20 +52,19 @@ record ColumnScope(Set<NamePattern> patterns, BytesFilter qualifiers, boolean ex
   /**
    * Empty unless the filter looks only at the names of columns, and so takes or leaves each whole.
    */
-  static Optional<ColumnScope> of(RowFilter filter, ServerFilters servers) {
+  static Optional<ColumnScope> of(RowFilter filter) {
     return switch (filter.getFilterCase()) {
       case FILTER_NOT_SET, PASS_ALL_FILTER -> Optional.of(ALL);
-      case CHAIN -> combined(filter.getChain().getFiltersList(), servers, ColumnScope::intersect);
-      case INTERLEAVE ->
-          combined(filter.getInterleave().getFiltersList(), servers, ColumnScope::union);
-      case COLUMN_RANGE_FILTER -> Optional.of(ofRange(filter.getColumnRangeFilter(), servers));
+      case CHAIN -> combined(filter.getChain().getFiltersList(), ColumnScope::intersect);
+      case INTERLEAVE -> combined(filter.getInterleave().getFiltersList(), ColumnScope::union);
+      case COLUMN_RANGE_FILTER -> Optional.of(ofRange(filter.getColumnRangeFilter()));
       case FAMILY_NAME_REGEX_FILTER ->
           new BigtableRegex(filter.getFamilyNameRegexFilterBytes())
               .literal()
               .map(family -> single(family.toStringUtf8(), null, true))
               .or(() -> Optional.of(UNKNOWN));
       case COLUMN_QUALIFIER_REGEX_FILTER ->
-          Optional.of(ofPattern(filter.getColumnQualifierRegexFilter(), servers));
+          Optional.of(ofPattern(filter.getColumnQualifierRegexFilter()));
       default -> Optional.empty();
     };
   }
@@ -126,24 +125,23 @@ record ColumnScope(Set<NamePattern> patterns, BytesFilter qualifiers, boolean ex
     return new ColumnScope(patterns, both.orElse(qualifiers), exact && both.isPresent());
   }
 
-  private static ColumnScope ofPattern(ByteString pattern, ServerFilters servers) {
+  private static ColumnScope ofPattern(ByteString pattern) {
     return new BigtableRegex(pattern)
         .literal()
         .map(qualifier -> single(null, qualifier, true))
-        .orElseGet(() -> ALL.narrowedBy(servers.matching(pattern, Limits.MAX_QUALIFIER_BYTES)));
+        .orElseGet(() -> ALL.narrowedBy(BytesFilter.matching(pattern, Limits.MAX_QUALIFIER_BYTES)));
   }
 
-  private static ColumnScope ofRange(ColumnRange columns, ServerFilters servers) {
+  private static ColumnScope ofRange(ColumnRange columns) {
     ByteInterval range = ByteInterval.of(columns);
     return range.holdsOnlyItsStart()
         ? single(columns.getFamilyName(), range.start(), true)
-        : single(columns.getFamilyName(), null, true).narrowedBy(servers.within(range));
+        : single(columns.getFamilyName(), null, true).narrowedBy(BytesFilter.within(range));
   }
 
   private static Optional<ColumnScope> combined(
-      List<RowFilter> filters, ServerFilters servers, BinaryOperator<ColumnScope> how) {
-    List<ColumnScope> scopes =
-        filters.stream().flatMap(filter -> of(filter, servers).stream()).toList();
+      List<RowFilter> filters, BinaryOperator<ColumnScope> how) {
+    List<ColumnScope> scopes = filters.stream().flatMap(filter -> of(filter).stream()).toList();
     return scopes.size() < filters.size()
         ? Optional.empty()
         : Optional.of(scopes.stream().reduce(how).orElse(ALL));

@@ -23,7 +23,7 @@ public final class CompiledFilter {
   private final Stage root;
   private final FamilyUse use;
   private final Pushdown pushdown;
-  private final ServerFilters servers;
+
   private final Set<String> families = new LinkedHashSet<>();
 
   /**
@@ -72,17 +72,16 @@ public final class CompiledFilter {
   }
 
   /** Throws INVALID_ARGUMENT if Bigtable would. What it allocates here, it holds for good. */
-  public CompiledFilter(RowFilter filter, ServerFilters servers, FilterMeter meter) {
-    this(filter, Repeats.KEPT, servers, meter);
+  public CompiledFilter(RowFilter filter, FilterMeter meter) {
+    this(filter, Repeats.KEPT, meter);
   }
 
-  public CompiledFilter(
-      RowFilter filter, Repeats repeats, ServerFilters servers, FilterMeter meter) {
-    this.servers = servers;
+  public CompiledFilter(RowFilter filter, Repeats repeats, FilterMeter meter) {
+
     var patterns = new HashMap<String, ByteRegex>();
     root = FilterCompiler.compile(filter, repeats, meter, families::add, patterns::put);
     use = new FamilyUse(filter, patterns);
-    pushdown = PushdownPlanner.plan(filter, servers);
+    pushdown = PushdownPlanner.plan(filter);
   }
 
   public Pushdown pushdown() {
@@ -91,7 +90,7 @@ public final class CompiledFilter {
 
   /** Enough to tell whether the filter passes anything. */
   public Pushdown pushdownForMatching() {
-    return pushdown.forMatching(servers);
+    return pushdown.forMatching();
   }
 
   /** Those that any part of it names exactly, which the table must have. A pattern names none. */

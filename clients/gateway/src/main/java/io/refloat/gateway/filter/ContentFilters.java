@@ -5,7 +5,7 @@ import io.refloat.client.Keys;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The part of a {@link Pushdown} that needs {@link ServerFilters#ALL}.
+ * The part of a {@link Pushdown} that looks at keys, qualifiers and values.
  *
  * @param firstCells of the row or, if {@code perFamily}, of each family
  */

@@ -84,10 +84,11 @@ public record Pushdown(
     return content.selectedKeys();
   }
 
-  Pushdown forMatching(ServerFilters servers) {
-    ContentFilters fewest = servers == ServerFilters.ALL ? content.anyOneCell() : content;
+  Pushdown forMatching() {
+
     return decidesMatch
-        ? new Pushdown(columns, times, content.looksAtValues() ? versions : 1, 1, fewest, true)
+        ? new Pushdown(
+            columns, times, content.looksAtValues() ? versions : 1, 1, content.anyOneCell(), true)
         : this;
   }
 }

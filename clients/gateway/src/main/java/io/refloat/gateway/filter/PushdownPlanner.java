@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * then the newest versions, then values, and then the first columns and cells.
  */
 final class PushdownPlanner {
-  private final ServerFilters servers;
+
   private @Nullable BigtableRegex keys;
   private ColumnScope scope = ColumnScope.ALL;
   private TimeInterval times = TimeInterval.ALWAYS;
@@ -52,13 +52,11 @@ final class PushdownPlanner {
   /** Some link may have sent cells past the rest of the chain. */
   private boolean mayHaveSunk;
 
-  private PushdownPlanner(ServerFilters servers) {
-    this.servers = servers;
-  }
+  private PushdownPlanner() {}
 
   /** Takes a filter that the compiler has accepted. */
-  static Pushdown plan(RowFilter filter, ServerFilters servers) {
-    return after(filter, servers).result();
+  static Pushdown plan(RowFilter filter) {
+    return after(filter).result();
   }
 
   private Pushdown result() {
@@ -71,8 +69,8 @@ final class PushdownPlanner {
         decidesMatch && scope.isSelectedExactly());
   }
 
-  private static PushdownPlanner after(RowFilter filter, ServerFilters servers) {
-    var planner = new PushdownPlanner(servers);
+  private static PushdownPlanner after(RowFilter filter) {
+    var planner = new PushdownPlanner();
     planner.follow(filter);
     return planner;
   }
@@ -86,9 +84,9 @@ final class PushdownPlanner {
       case CELLS_PER_ROW_LIMIT_FILTER -> limitRow(filter.getCellsPerRowLimitFilter());
       case TIMESTAMP_RANGE_FILTER -> limitTimes(TimeInterval.of(filter.getTimestampRangeFilter()));
       case VALUE_REGEX_FILTER ->
-          limitValues(servers.matching(filter.getValueRegexFilter(), Limits.MAX_VALUE_BYTES));
+          limitValues(BytesFilter.matching(filter.getValueRegexFilter(), Limits.MAX_VALUE_BYTES));
       case VALUE_RANGE_FILTER ->
-          limitValues(servers.within(ByteInterval.of(filter.getValueRangeFilter())));
+          limitValues(BytesFilter.within(ByteInterval.of(filter.getValueRangeFilter())));
       case ROW_KEY_REGEX_FILTER -> limitKeys(filter.getRowKeyRegexFilter());
       case ROW_SAMPLE_FILTER -> decidesMatch = false;
       default -> limitColumns(filter);
@@ -113,11 +111,7 @@ final class PushdownPlanner {
     if (!stopped && !thinned && oneFamily && scope.exact()) {
       firstColumns = limit;
     }
-    if (!stopped
-        && servers == ServerFilters.ALL
-        && !thinnedAlone
-        && !countsAlone
-        && scope.isSelectedExactly()) {
+    if (!stopped && !thinnedAlone && !countsAlone && scope.isSelectedExactly()) {
       cellsPerFamily = limit;
     }
     limitVersions(limit);
@@ -135,7 +129,9 @@ final class PushdownPlanner {
   private void limitKeys(ByteString pattern) {
     if (keys == null && !mayHaveSunk) {
       keys =
-          servers.matching(pattern, Limits.MAX_ROW_KEY_BYTES).map(BytesFilter::regex).orElse(null);
+          BytesFilter.matching(pattern, Limits.MAX_ROW_KEY_BYTES)
+              .map(BytesFilter::regex)
+              .orElse(null);
     }
     decidesMatch = false; // only scans take a pattern for keys
   }
@@ -152,7 +148,7 @@ final class PushdownPlanner {
   }
 
   private void strip() {
-    omitValues |= servers == ServerFilters.ALL && !needsValues;
+    omitValues |= !needsValues;
     stripped = true;
   }
 
@@ -163,7 +159,7 @@ final class PushdownPlanner {
   }
 
   private void limitColumns(RowFilter filter) {
-    Optional<ColumnScope> byName = ColumnScope.of(filter, servers);
+    Optional<ColumnScope> byName = ColumnScope.of(filter);
     needsValues |= byName.isEmpty();
     mayHaveSunk |= byName.isEmpty();
     mayRepeat |= filter.hasInterleave();
@@ -175,7 +171,7 @@ final class PushdownPlanner {
       scope =
           scope.intersect(
               filter.getInterleave().getFiltersList().stream()
-                  .map(branch -> after(branch, servers).scope)
+                  .map(branch -> after(branch).scope)
                   .reduce(ColumnScope::union)
                   .orElseThrow());
     }

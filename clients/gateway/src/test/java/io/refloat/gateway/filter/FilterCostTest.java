@@ -36,7 +36,7 @@ class FilterCostTest {
     var meter = new CountingMeter();
 
     var _ =
-        new CompiledFilter(filter.toProto(), ServerFilters.ALL, new CountingMeter())
+        new CompiledFilter(filter.toProto(), new CountingMeter())
             .apply(new Row(ByteString.copyFromUtf8("r"), cells), meter);
 
     assertThat(meter.steps).isGreaterThan((CELLS - 1L) * PREFIX.length());

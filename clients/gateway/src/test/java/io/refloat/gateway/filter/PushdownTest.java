@@ -21,8 +21,6 @@ import java.util.Random;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 
 /** A filter must give the same from the cells that it asks the store for as from the whole row. */
 class PushdownTest {
@@ -32,12 +30,11 @@ class PushdownTest {
   private final Random random = new Random(3);
   private final FilterMeter meter = new CountingMeter();
 
-  @ParameterizedTest
-  @EnumSource
-  void noFilterMissesACellThatTheStoreLeftOut(ServerFilters servers) {
+  @Test
+  void noFilterMissesACellThatTheStoreLeftOut() {
     int narrowed = 0;
     for (int round = 0; round < 60_000; round++) {
-      narrowed += checkOnSomeRow(chain(3, true), servers) ? 1 : 0;
+      narrowed += checkOnSomeRow(chain(3, true)) ? 1 : 0;
     }
     assertThat(narrowed).isGreaterThan(5_000);
   }
@@ -60,7 +57,7 @@ class PushdownTest {
             List.of(
                 new Cell("a", copyFromUtf8("q"), 2, copyFromUtf8("new")),
                 new Cell("a", copyFromUtf8("q"), 1, copyFromUtf8("old"))));
-    var compiled = new CompiledFilter(filter.toProto(), ServerFilters.ALL, meter);
+    var compiled = new CompiledFilter(filter.toProto(), meter);
 
     assertThat(compiled.apply(row, meter)).isEmpty();
     assertThat(compiled.apply(select(row, compiled.pushdown()), meter)).isEmpty();
@@ -90,7 +87,7 @@ class PushdownTest {
     for (List<Filter> chosen : Lists.cartesianProduct(Collections.nCopies(4, links))) {
       var chain = FILTERS.chain();
       chosen.forEach(chain::filter);
-      var _ = checkOnSomeRow(chain, ServerFilters.ALL);
+      var _ = checkOnSomeRow(chain);
     }
   }
 
@@ -107,7 +104,7 @@ class PushdownTest {
                     .filter(FILTERS.qualifier().exactMatch("q.\0")));
     Filter get = FILTERS.chain().filter(columns).filter(FILTERS.limit().cellsPerColumn(1));
 
-    assertThat(new CompiledFilter(get.toProto(), ServerFilters.ALL, meter).pushdown())
+    assertThat(new CompiledFilter(get.toProto(), meter).pushdown())
         .isEqualTo(
             new Pushdown(
                 Set.of(new ColumnName("a-1", null), new ColumnName("b", copyFromUtf8("q.\0"))),
@@ -129,7 +126,7 @@ class PushdownTest {
             .filter(FILTERS.limit().cellsPerRow(10))
             .filter(FILTERS.value().strip());
 
-    assertThat(new CompiledFilter(slice.toProto(), ServerFilters.ALL, meter).pushdown().content())
+    assertThat(new CompiledFilter(slice.toProto(), meter).pushdown().content())
         .isEqualTo(
             new ContentFilters(
                 new BigtableRegex(copyFromUtf8("host.7")),
@@ -143,16 +140,12 @@ class PushdownTest {
   }
 
   /** Says whether the filter passed something, and the store left something out. */
-  private boolean checkOnSomeRow(Filter filter, ServerFilters servers) {
-    var compiled = new CompiledFilter(filter.toProto(), servers, meter);
+  private boolean checkOnSomeRow(Filter filter) {
+    var compiled = new CompiledFilter(filter.toProto(), meter);
     Row row = row();
     List<LabeledCell> expected = compiled.apply(row, meter);
     Row selected = select(row, compiled.pushdown());
     Row forMatching = select(row, compiled.pushdownForMatching());
-    if (servers == ServerFilters.BASIC) {
-      assertThat(List.of(compiled.pushdown(), compiled.pushdownForMatching()))
-          .allMatch(it -> it.content().equals(ContentFilters.NONE));
-    }
 
     if (!compiled.apply(selected, meter).equals(expected)
         || compiled.apply(forMatching, meter).isEmpty() != expected.isEmpty()

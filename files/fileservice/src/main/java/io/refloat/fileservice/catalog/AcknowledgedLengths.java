@@ -1,6 +1,5 @@
 package io.refloat.fileservice.catalog;
 
-import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Timeouts;
 import io.refloat.fileservice.catalog.raft.CatalogLeadership;
@@ -9,7 +8,6 @@ import io.refloat.fileservice.catalog.state.Namespace;
 import io.refloat.fileservice.catalog.state.NodeTable;
 import io.refloat.fileservice.catalog.state.StoredSegment.Open;
 import io.refloat.fileservice.catalog.state.StoredSegment.Sealed;
-import io.refloat.fileservice.catalog.state.VersionCounter;
 import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
@@ -107,7 +105,7 @@ final class AcknowledgedLengths {
         .setRecordingLate(isLate())
         .addAllRecorded(heard(node, heartbeat.getAcknowledgedList()));
     KeeperRing ring = keepers;
-    if (ring.hash() != heartbeat.getKnownKeepers() && hasKeepers()) {
+    if (ring.hash() != heartbeat.getKnownKeepers()) {
       reply.addAllKeepers(ring.keepersOf(node)).setKeepersHash(ring.hash());
     }
   }
@@ -131,9 +129,7 @@ final class AcknowledgedLengths {
 
   /** Members send no heartbeats, so they are asked for what they keep. Never blocks. */
   void recallFromMembers() {
-    if (!hasKeepers()) {
-      return;
-    }
+
     for (Address member : leadership.roster().everyone()) {
       var request =
           RecallRequest.newBuilder().addAllRecorded(settledAt.getOrDefault(member, List.of()));
@@ -141,10 +137,6 @@ final class AcknowledgedLengths {
           .call(member, LengthsGrpc.getRecallMethod(), request.build(), timeouts.late())
           .thenAccept(kept -> settledAt.put(member, heard(kept)));
     }
-  }
-
-  private boolean hasKeepers() {
-    return !ClusterVersion.V7.isAfter(VersionCounter.versionIn(leadership.state()));
   }
 
   private boolean hasPaused() {
@@ -205,7 +197,7 @@ final class AcknowledgedLengths {
 
   /** A starved catalog is late anyway, so it says so, and lets the keepers cover for it. */
   private void restIfStarved() throws InterruptedException {
-    isResting = environment.isStarved() && hasKeepers();
+    isResting = environment.isStarved();
     if (isResting) {
       interruptedNanos = environment.nanos();
       environment.sleep(Duration.ofMillis(LONGEST_GAP_MILLIS));

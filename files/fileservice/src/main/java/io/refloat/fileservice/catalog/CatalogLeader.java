@@ -56,6 +56,7 @@ final class CatalogLeader implements AutoCloseable {
   private final CatalogLeadership leadership;
   private final Address self;
   private final Duration patience;
+  private final ClusterVersion firstVersion;
   private final Environment environment;
   private final Function<Address, CompletableFuture<String>> rackOf;
   private final NodeLiveness liveness;
@@ -79,6 +80,7 @@ final class CatalogLeader implements AutoCloseable {
     this.leadership = leadership;
     this.network = network;
     this.self = settings.address();
+    this.firstVersion = settings.firstVersion();
     this.patience = settings.timeouts().storageOutage();
     this.environment = environment;
     this.rackOf =
@@ -115,7 +117,11 @@ final class CatalogLeader implements AutoCloseable {
   }
 
   boolean isReady() {
-    return leadership.holds() && bound;
+    return leadership.holds() && bound && !oldestVersion().isAfter(clusterVersion());
+  }
+
+  private ClusterVersion oldestVersion() {
+    return network.version().supported().oldest();
   }
 
   /** Until then the callers of a catalog that once had this address would be let in. */
@@ -292,10 +298,21 @@ final class CatalogLeader implements AutoCloseable {
                 (failure == null ? described.setAlive(true).setRack(rack) : described).build());
   }
 
+  /**
+   * A running cluster of an older version turns this build's members away. So one that this build
+   * leads was stopped, and most of its members have been replaced.
+   */
+  private void raiseVersion(ClusterVersion least) {
+    for (Command.Builder rise : VersionCounter.risesTo(least, leadership.state())) {
+      var _ = leadership.submit(rise); // the next tick repeats what has failed
+    }
+  }
+
   private void tickUntilClosed(EraTimer eras) {
     try {
       for (long ticks = 1; !closed; ticks++) {
         int era = leadership.state().namespace().era();
+        raiseVersion(era == 0 ? firstVersion : oldestVersion());
         if (era == 0 || eras.takeIfDue(era)) {
           int next = era == 0 ? environment.random().nextInt(1, FIRST_ERAS) : era + 1;
           var begin = BeginEra.newBuilder().setExpected(era).setEra(next);

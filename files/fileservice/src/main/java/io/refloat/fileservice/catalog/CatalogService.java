@@ -265,10 +265,11 @@ public final class CatalogService {
       throw Status.FAILED_PRECONDITION.withDescription(obstacle.get()).asRuntimeException();
     }
     CatalogLeader leader = ready();
-    ClusterVersion known = network.version().activeAtLeast();
+    // Until an older cluster has risen, a member must not have its callers believe that it has.
+    int known = network.version().active().map(ClusterVersion::number).orElse(0);
     return LocateReply.newBuilder()
         .setTerm(member.term())
-        .setFormat((leader == null ? known : known.max(leader.clusterVersion())).number())
+        .setFormat(leader == null ? known : Math.max(known, leader.clusterVersion().number()))
         .setLeading(leader != null)
         .setRack(settings.rack())
         .setCatalog(leader == null ? member.catalogId() : leader.catalogId())

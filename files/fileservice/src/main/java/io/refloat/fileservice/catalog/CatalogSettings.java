@@ -1,5 +1,6 @@
 package io.refloat.fileservice.catalog;
 
+import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Timeouts;
 import io.refloat.protocol.Address;
 import java.nio.file.Path;
@@ -17,6 +18,7 @@ import java.util.Set;
  * @param snapshotEvery the number of changes between two snapshots
  * @param replaceAfter how long a file node must be dead before its copies are made again elsewhere
  * @param rack empty if it is not known
+ * @param firstVersion the cluster version at which a new catalog begins
  */
 public record CatalogSettings(
     Address address,
@@ -26,7 +28,8 @@ public record CatalogSettings(
     int snapshotEvery,
     Duration replaceAfter,
     Timeouts timeouts,
-    String rack) {
+    String rack,
+    ClusterVersion firstVersion) {
   public static final int USUAL_SNAPSHOT_EVERY = 100_000;
   public static final Duration USUAL_REPLACE_AFTER = Duration.ofMinutes(1);
 
@@ -56,31 +59,61 @@ public record CatalogSettings(
         USUAL_SNAPSHOT_EVERY,
         USUAL_REPLACE_AFTER,
         Timeouts.DEFAULT,
-        "");
+        "",
+        ClusterVersion.NEWEST);
   }
 
   public CatalogSettings withListen(Address other) {
     return new CatalogSettings(
-        address, other, members, directory, snapshotEvery, replaceAfter, timeouts, rack);
+        address,
+        other,
+        members,
+        directory,
+        snapshotEvery,
+        replaceAfter,
+        timeouts,
+        rack,
+        firstVersion);
   }
 
   public CatalogSettings withSnapshotEvery(int changes) {
     return new CatalogSettings(
-        address, listen, members, directory, changes, replaceAfter, timeouts, rack);
+        address, listen, members, directory, changes, replaceAfter, timeouts, rack, firstVersion);
   }
 
   public CatalogSettings withReplaceAfter(Duration delay) {
     return new CatalogSettings(
-        address, listen, members, directory, snapshotEvery, delay, timeouts, rack);
+        address, listen, members, directory, snapshotEvery, delay, timeouts, rack, firstVersion);
   }
 
   public CatalogSettings withTimeouts(Timeouts limits) {
     return new CatalogSettings(
-        address, listen, members, directory, snapshotEvery, replaceAfter, limits, rack);
+        address,
+        listen,
+        members,
+        directory,
+        snapshotEvery,
+        replaceAfter,
+        limits,
+        rack,
+        firstVersion);
   }
 
   public CatalogSettings inRack(String name) {
     return new CatalogSettings(
-        address, listen, members, directory, snapshotEvery, replaceAfter, timeouts, name);
+        address,
+        listen,
+        members,
+        directory,
+        snapshotEvery,
+        replaceAfter,
+        timeouts,
+        name,
+        firstVersion);
+  }
+
+  public CatalogSettings withFirstVersion(ClusterVersion version) {
+    return new CatalogSettings(
+        address, listen, members, directory, snapshotEvery, replaceAfter, timeouts, rack, version);
   }
 }

@@ -2,7 +2,6 @@ package io.refloat.fileservice.client;
 
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.Status;
-import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
 import io.refloat.fileservice.client.PeerHealth.Cost;
 import io.refloat.fileservice.segment.FrameRange;
@@ -90,10 +89,7 @@ final class CopyStreams implements CopyStream.Observer {
     long offset = sent.length();
     long now = environment.nanos();
     // Calls share a stream that lasts for about a second, so they gain only if they come often.
-    boolean asCalls =
-        sync
-            && now - progressAtNanos < nodes.timeouts().lag().toNanos()
-            && nodes.allows(ClusterVersion.V7);
+    boolean asCalls = sync && now - progressAtNanos < nodes.timeouts().lag().toNanos();
     sent = sent.plus(frames.range());
     if (inFlight.isEmpty()) {
       progressAtNanos = now;

@@ -1,6 +1,5 @@
 package io.refloat.fileservice.client;
 
-import io.refloat.environment.ClusterVersion;
 import io.refloat.protocol.files.CatalogGrpc;
 import io.refloat.protocol.files.CopiesGrpc;
 import io.refloat.protocol.files.EndLogsRequest;
@@ -94,14 +93,8 @@ final class FenceCalls {
   }
 
   private EntryReply send(FenceRequest.Builder request, boolean mustExist) {
-    if (nodes.allows(ClusterVersion.V6)) {
-      request.setOnlyOnce(!mustExist && nodes.allows(ClusterVersion.V7));
-      return inBatch(EndLogsRequest.Part.newBuilder().setFence(request.setMustExist(mustExist)));
-    }
-    var path = new StoragePath(request.getPath());
-    return mustExist && !names.list(path.name(), "", 1).contains(path)
-        ? EntryReply.newBuilder().setOutcome(Outcome.NOT_FOUND).build()
-        : names.call(CatalogGrpc.getFenceMethod(), request.build());
+    request.setOnlyOnce(!mustExist).setMustExist(mustExist);
+    return inBatch(EndLogsRequest.Part.newBuilder().setFence(request));
   }
 
   private static Log logIn(EntryReply reply, StoragePath path) {
@@ -112,31 +105,24 @@ final class FenceCalls {
     return reply.getLog();
   }
 
-  /** Empty if there is no such log, and before cluster version 7. */
+  /** Empty if there is no such log. */
   Optional<Log> lookUp(StoragePath path) {
-    return nodes.allows(ClusterVersion.V7)
-        ? Optional.of(await(lookups.begin(path.name())))
-            .filter(EntryReply::hasLog)
-            .map(EntryReply::getLog)
-        : Optional.empty();
+    return Optional.of(await(lookups.begin(path.name())))
+        .filter(EntryReply::hasLog)
+        .map(EntryReply::getLog);
   }
 
   /** Records seals. Returns the log with whichever seals came first; empty if it is gone. */
   Optional<Log> sealAndRead(LogRef log, List<Segment> sealed) {
     SealRequest request = NamespaceClient.sealRequest(log, sealed).build();
-    EntryReply reply =
-        nodes.allows(ClusterVersion.V6)
-            ? inBatch(EndLogsRequest.Part.newBuilder().setSeal(request))
-            : names.call(CatalogGrpc.getSealMethod(), request);
+    EntryReply reply = inBatch(EndLogsRequest.Part.newBuilder().setSeal(request));
     return reply.hasLog() ? Optional.of(reply.getLog()) : Optional.empty();
   }
 
   CompletableFuture<RevokeReply> revoke(FileNodeInfo node, RevokeRequest request) {
     Supplier<CompletableFuture<RevokeReply>> alone =
         () -> nodes.call(node, CopiesGrpc.getRevokeMethod(), request, nodes.timeouts().call());
-    if (!nodes.allows(ClusterVersion.V6)) {
-      return alone.get();
-    }
+
     return revokes
         .computeIfAbsent(node.name(), this::batcherFor)
         .begin(request)

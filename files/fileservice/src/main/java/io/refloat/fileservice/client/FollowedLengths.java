@@ -1,6 +1,5 @@
 package io.refloat.fileservice.client;
 
-import io.refloat.environment.ClusterVersion;
 import io.refloat.fileservice.lengths.UnrecordedLengths;
 import io.refloat.fileservice.segment.FrameRange;
 import io.refloat.fileservice.segment.SegmentId;
@@ -33,11 +32,10 @@ final class FollowedLengths implements AutoCloseable {
   }
 
   void saw(Segment segment, FrameRange acknowledged) {
-    if (nodes.allows(ClusterVersion.V7)) {
-      lengths.put(SegmentId.of(segment.getId()), acknowledged.length());
-      if (!reporting.getAndSet(true)) {
-        nodes.environment().start("report-lengths", this::reportUntilClosed);
-      }
+
+    lengths.put(SegmentId.of(segment.getId()), acknowledged.length());
+    if (!reporting.getAndSet(true)) {
+      nodes.environment().start("report-lengths", this::reportUntilClosed);
     }
   }
 

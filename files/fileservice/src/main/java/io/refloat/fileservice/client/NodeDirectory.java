@@ -1,7 +1,6 @@
 package io.refloat.fileservice.client;
 
 import io.grpc.MethodDescriptor;
-import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Feature;
 import io.refloat.environment.RetryPatience;
@@ -91,10 +90,6 @@ final class NodeDirectory implements AutoCloseable {
 
   boolean allows(Feature feature) {
     return network.version().allows(feature);
-  }
-
-  boolean allows(ClusterVersion version) {
-    return network.version().allows(version);
   }
 
   Timeouts timeouts() {

@@ -1,6 +1,5 @@
 package io.refloat.fileservice.client;
 
-import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
 import io.refloat.environment.RetryPatience;
 import io.refloat.environment.SerialTask;
@@ -414,7 +413,7 @@ final class ReplicatedLogWriter implements LogWriter {
       if (entries.isEmpty()) {
         return;
       }
-      long known = nodes.allows(ClusterVersion.V6) ? streams.stored().end() : 0;
+      long known = streams.stored().end();
       streams.send(Frames.encode(streams.segment().id(), first, entries, known), true);
     }
   }

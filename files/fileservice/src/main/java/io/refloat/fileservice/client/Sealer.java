@@ -1,6 +1,5 @@
 package io.refloat.fileservice.client;
 
-import io.refloat.environment.ClusterVersion;
 import io.refloat.fileservice.client.CompletionQueue.Answer;
 import io.refloat.fileservice.client.SealChoice.Testimony;
 import io.refloat.fileservice.segment.FrameRange;
@@ -142,7 +141,6 @@ final class Sealer {
     long least = Math.max(listed.getAcknowledged(), followed.lengthOf(id));
     SealChoice choice = SealChoice.from(heard, listed).orElse(null);
     if (choice != null
-        && nodes.allows(ClusterVersion.V7)
         && (recordMayLag
             || choice.witnesses() < 2
             || heard.stream().map(Testimony::node).anyMatch(nodes::isSilent))) {
@@ -183,13 +181,12 @@ final class Sealer {
 
   private Segment.Builder withUnheard(Segment seal, Segment segment, List<Testimony> heard) {
     var sealed = seal.toBuilder();
-    if (nodes.allows(ClusterVersion.V6)) {
-      List<String> asked = heard.stream().map(it -> it.node().name()).toList();
-      segment.getCopiesList().stream()
-          .filter(it -> !asked.contains(it.getNode()))
-          .forEach(sealed::addUnheard);
-    }
-    return sealed.setUnlessShort(nodes.allows(ClusterVersion.V7));
+
+    List<String> asked = heard.stream().map(it -> it.node().name()).toList();
+    segment.getCopiesList().stream()
+        .filter(it -> !asked.contains(it.getNode()))
+        .forEach(sealed::addUnheard);
+    return sealed.setUnlessShort(true);
   }
 
   /** Repair makes the other copies, so that a lack of nodes cannot stop this. */

@@ -1,6 +1,5 @@
 package io.refloat.fileservice.client;
 
-import io.refloat.environment.ClusterVersion;
 import io.refloat.fileservice.client.SealChoice.Testimony;
 import io.refloat.protocol.files.CopiesGrpc;
 import io.refloat.protocol.files.EnteredReply;
@@ -37,7 +36,7 @@ record SpareKeepers(NodeDirectory nodes) {
     var keepers = new ArrayList<String>();
     var chosen = new ArrayList<>(spare.nodes());
     var barredRacks = new HashSet<String>();
-    while (keepers.size() < MOST && nodes.allows(ClusterVersion.V9)) {
+    while (keepers.size() < MOST) {
       Optional<FileNodeInfo> next =
           placement
               .bestOf(working().filter(it -> !barredRacks.contains(it.rack())), chosen)

@@ -17,8 +17,8 @@ import java.util.Arrays;
 import java.util.OptionalInt;
 
 /**
- * The cluster version that a node's folder records. A build that does not support it must not start
- * there: it would fail halfway, and leave what no build can read.
+ * The cluster version that a node's folder records. An older build must not start there: it would
+ * fail halfway, and leave what no build can read.
  */
 public final class FolderFormat {
   /** Of the builds that recorded none. */
@@ -48,7 +48,8 @@ public final class FolderFormat {
                   + " from another node's folder")
               .formatted(folder, found));
     }
-    if (found.isAfter(ClusterVersion.OLDEST_STORED) && !gate.learn(found)) {
+    // An older record stays until the catalog has risen, so that the node can still go back.
+    if (!gate.learn(found) && found.isAfter(gate.supported().newest())) {
       throw new IllegalStateException(
           "%s is left unchanged, because %s"
               .formatted(folder, gate.supported().mismatch("this node", found)));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.grpc.Deadline;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.VersionRange;
 import io.refloat.fileservice.LocalFileService;
 import io.refloat.fileservice.LocalNode;
@@ -87,7 +88,8 @@ class FolderFormatTest {
       catalog.startAll();
       var deadline = Deadline.after(LocalCatalog.PATIENCE.toSeconds(), TimeUnit.SECONDS);
       for (Path record : records) {
-        while (!Arrays.equals(Files.readAllBytes(record), recordOf(5))) {
+        while (!Arrays.equals(
+            Files.readAllBytes(record), recordOf(ClusterVersion.NEWEST.number()))) {
           assertThat(deadline.isExpired()).as("%s is never raised", record).isFalse();
           Thread.sleep(10);
         }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Metrics;
 import io.refloat.environment.Timeouts;
@@ -24,14 +25,16 @@ import io.refloat.storage.StorageNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class StorageUpgradeTest {
-  private static final VersionRange OLD = VersionRange.of(5, 5);
-  private static final VersionRange NEW = VersionRange.of(5, 6);
+  private static final VersionRange OLD = VersionRange.of(10, 10);
+  private static final VersionRange NEW = VersionRange.of(10, 11);
+  private static final VersionRange ANCIENT = VersionRange.of(5, 8);
 
   private final List<Address> catalog = List.of(LocalCatalog.freeAddress());
 
@@ -66,8 +69,61 @@ class StorageUpgradeTest {
     }
   }
 
-  /** Runs {@code build} until both folders record the newest version of {@code activated}. */
+  @Test
+  void aStoppedOlderClusterRisesToTheOldestThatRunsAndNoFurther() {
+    run(ANCIENT, ANCIENT);
+    run(NEW, OLD, false);
+    run(OLD, OLD);
+
+    try (Network ancient = network(ANCIENT)) {
+      assertThatThrownBy(() -> startMember(ancient).close()).hasMessageContaining("is too old");
+      assertThatThrownBy(() -> startFileNode(ancient).close()).hasMessageContaining("is too old");
+    }
+  }
+
+  @Test
+  void aNodeThatIsStartedAmongRunningOlderOnesStaysOutAndCanGoBack() {
+    run(ANCIENT, ANCIENT);
+    try (Network older = network(VersionRange.of(5, 10));
+        var _ = startMember(older);
+        Network newer = network(NEW);
+        var _ = startFileNode(newer);
+        var storage =
+            FileService.connect(
+                catalog,
+                Duration.ofSeconds(2),
+                Timeouts.DEFAULT,
+                network(NEW),
+                Environment.system())) {
+      await()
+          .atMost(LocalCatalog.PATIENCE)
+          .untilAsserted(() -> assertThatThrownBy(storage::nodes).hasMessageContaining("too new"));
+      assertThat(newer.version().active()).isEmpty();
+    }
+
+    run(ANCIENT, ANCIENT);
+  }
+
+  @Test
+  void aNewCatalogBeginsAtTheNewestVersion() {
+    try (Network own = new GrpcNetwork();
+        var _ =
+            CatalogNode.start(
+                new CatalogSettings(catalog.getFirst(), catalog, ofMember),
+                own,
+                Environment.system())) {
+      await()
+          .atMost(LocalCatalog.PATIENCE)
+          .until(() -> own.version().active().equals(Optional.of(ClusterVersion.NEWEST)));
+    }
+  }
+
   private void run(VersionRange build, VersionRange activated) {
+    run(build, activated, true);
+  }
+
+  /** Runs {@code build} until both folders record the newest version of {@code activated}. */
+  private void run(VersionRange build, VersionRange activated, boolean finalizes) {
     try (Network members = network(build);
         var _ = startMember(members);
         var _ = startFileNode(network(build));
@@ -78,7 +134,9 @@ class StorageUpgradeTest {
       await().atMost(LocalCatalog.PATIENCE).until(() -> storage.nodes().size() == 2);
       assertThat(storage.nodes()).extracting(StorageNode::role).contains("catalog", "file-node");
 
-      storage.activate(activated.newest());
+      if (finalizes) {
+        storage.activate(activated.newest());
+      }
       own.version().learn(activated.newest());
       for (Path folder : List.of(ofMember, ofFileNode)) {
         await()
@@ -89,7 +147,9 @@ class StorageUpgradeTest {
   }
 
   private CatalogNode startMember(Network network) {
-    var settings = new CatalogSettings(catalog.getFirst(), catalog, ofMember);
+    var settings =
+        new CatalogSettings(catalog.getFirst(), catalog, ofMember)
+            .withFirstVersion(network.version().supported().oldest());
     return CatalogNode.start(settings, network, Environment.system());
   }
 

@@ -32,7 +32,7 @@ public final class StoreRoot {
   static final int BUCKETS = 16;
 
   /** It stays at later cluster versions, which coordinators record and tell their servers. */
-  private static final String FORMAT = ClusterVersion.ROLLING_UPGRADES.toString();
+  private static final String FORMAT = "5";
 
   /** That of {@link ClusterVersion#OLDEST_STORED}, whose build refuses any other. */
   private static final String OLDEST_FORMAT = "4";

@@ -15,7 +15,6 @@ import io.refloat.coordinator.state.Loss;
 import io.refloat.coordinator.state.RowKey;
 import io.refloat.coordinator.state.TableState;
 import io.refloat.coordinator.upgrade.VersionSurvey;
-import io.refloat.environment.ClusterVersion;
 import io.refloat.procedure.Engine;
 import io.refloat.procedure.OverloadedException;
 import io.refloat.procedure.ProcedureId;
@@ -148,7 +147,7 @@ public final class AdminService {
             operation ->
                 engine.transact(
                     transaction -> {
-                      Optional<ProcedureId> earlier = earlierTry(request, token, transaction);
+                      Optional<ProcedureId> earlier = transaction.submitted(token);
                       if (earlier.isPresent()) {
                         return Submission.repeated(transaction, earlier.get());
                       }
@@ -161,10 +160,7 @@ public final class AdminService {
                       Optional<Refusal> refusal = storable.refusalOnArrival(transaction);
                       refusal.ifPresent(it -> requireRoomFor(it, transaction));
                       Duration left = deadline.minus(timeUnderWay(request, transaction));
-                      if (isAttended
-                          && ClusterVersion.V10.isAfter(transaction.state().version().active())) {
-                        throw new IllegalArgumentException("attending needs cluster version 10");
-                      }
+
                       ProcedureId id =
                           transaction.submit(
                               storable,
@@ -183,21 +179,6 @@ public final class AdminService {
                       return Submission.of(transaction, id, refusal);
                     }))
         .thenApply(Submission::reply);
-  }
-
-  /** Below version 6 a client has its alteration keep cells, and its retry may come later. */
-  private static Optional<ProcedureId> earlierTry(
-      SubmitRequest request, Token token, View<ClusterState> view) {
-    try {
-      return view.submitted(token);
-    } catch (IllegalArgumentException different) {
-      if (!request.hasAlterTable()) {
-        throw different;
-      }
-      SubmitRequest.Builder harmless = request.toBuilder();
-      harmless.getAlterTableBuilder().setKeepsCells(true);
-      return view.submitted(OperationParser.token(harmless.build()));
-    }
   }
 
   /** Half of the room for tokens is kept for requests that can be carried out. */
@@ -219,9 +200,7 @@ public final class AdminService {
             || request.hasDeleteRows()
             || request.hasRestoreSnapshot()
             || request.hasAlterTable();
-    if (ClusterVersion.V9.isAfter(view.state().version().active())
-        || request.hasHoldTable()
-        || (request.getDeadlineMillis() == 0 && !mayDelete)) {
+    if (request.hasHoldTable() || (request.getDeadlineMillis() == 0 && !mayDelete)) {
       return 0;
     }
     return microsIn(view) + TimeUnit.MICROSECONDS.convert(left);

@@ -51,8 +51,6 @@ import java.util.function.Predicate;
 
 /** Servers join, show that they are alive, and report their files. */
 public final class MembershipService {
-  /** Every orphan stays offline for this long, so a longer one could break the promise of 60 s. */
-  private static final Duration LONGEST_LEASE = Duration.ofSeconds(30);
 
   private static final int MAX_ADDRESS_LENGTH = 300;
 
@@ -92,10 +90,7 @@ public final class MembershipService {
   }
 
   public CompletableFuture<JoinReply> join(JoinRequest request) {
-    var lease = Duration.ofMillis(Integer.toUnsignedLong(request.getLeaseMillis()));
-    if (lease.compareTo(LONGEST_LEASE) > 0) {
-      throw new IllegalArgumentException("a lease is at most " + LONGEST_LEASE.toSeconds() + " s");
-    }
+
     if (request.getAddress().length() > MAX_ADDRESS_LENGTH) {
       throw new IllegalArgumentException(
           "an address has at most " + MAX_ADDRESS_LENGTH + " characters");
@@ -105,8 +100,7 @@ public final class MembershipService {
             OperationParser.name("server", request.getName()),
             OperationParser.rack(request.getRack()),
             Address.parse(request.getAddress()),
-            request.getToken(),
-            lease);
+            request.getToken());
     var former = new IncarnationId(request.getAfterIncarnation());
     DeathCause end =
         former.equals(IncarnationId.NONE)

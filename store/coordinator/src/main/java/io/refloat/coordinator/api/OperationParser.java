@@ -113,7 +113,8 @@ final class OperationParser {
               name("table", request.getTable()),
               range(request.getDeleteRows()),
               !request.getPurge());
-      case CREATE_BACKUP -> new CreateBackup(order(request, request.getCreateBackup()), 0);
+      case CREATE_BACKUP ->
+          new CreateBackup(order(request, request.getCreateBackup()).freeingTable(), 0);
       case RESTORE_BACKUP -> restore(request, request.getRestoreBackup());
       case STAGE_FILES -> new StageFiles(name("table", request.getTable()));
       case ATTACH_FILES ->

@@ -8,7 +8,6 @@ import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.LoadStamps;
 import io.refloat.coordinator.state.StagedLoad;
-import io.refloat.environment.ClusterVersion;
 import io.refloat.procedure.Engine;
 import io.refloat.procedure.ProcedureId;
 import io.refloat.procedure.Transaction;
@@ -64,8 +63,7 @@ public final class StagingService {
       LoadStamp proposal) {
     LoadStamps.Stamp proposed = StateWire.stamp(proposal);
     LoadStamps stamps = load.stamps();
-    if (!ClusterVersion.V9.isAfter(transaction.state().version().active())
-        && !stamps.cover(proposed.rows())) {
+    if (!stamps.cover(proposed.rows())) {
       transaction.change(new ClusterChange.LoadStamped(load.id(), proposed));
       stamps = stamps.plus(proposed);
     }

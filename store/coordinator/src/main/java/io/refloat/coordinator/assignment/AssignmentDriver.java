@@ -24,8 +24,8 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * Takes the next step for each shard that has changed: closes it, finds it a server, or waits out a
- * lease. The step joins the record of the change that called for it.
+ * Takes the next step for each shard that has changed: closes it, or finds it a server. The step
+ * joins the record of the change that called for it.
  */
 public final class AssignmentDriver {
   /** Between the servers that try a shard which none can open. */
@@ -35,7 +35,7 @@ public final class AssignmentDriver {
   private final Term term;
   private final FailureDetector detector;
   private final PlacementGate gate;
-  private final LeaseExpiries leases;
+
   private final PendingCommands pending;
   private final SlowOpenPolicy slowOpens;
   private final CommandDispatcher commands;
@@ -55,16 +55,15 @@ public final class AssignmentDriver {
       FailureDetector detector,
       PlacementGate gate,
       ReportedLoads loads,
-      LeaseExpiries leases,
       WalSplitPlanner tails) {
     this.term = term;
     this.detector = detector;
     this.gate = gate;
-    this.leases = leases;
+
     this.pending = new PendingCommands(loads);
     this.slowOpens = new SlowOpenPolicy(term, pending, detector);
     this.handovers = new Handovers(term);
-    this.commands = new CommandDispatcher(term, pending, leases, slowOpens, tails, handovers);
+    this.commands = new CommandDispatcher(term, pending, slowOpens, tails, handovers);
     this.admission = new OperationAdmission(term, detector);
     this.quarantine = new Quarantine(term);
     this.crashCounts = new CrashCountReset(term);
@@ -138,13 +137,11 @@ public final class AssignmentDriver {
     return reassigner;
   }
 
-  /** Takes note of a death or a fence, since no orphan need ever be seen between the two. */
+  /** Takes note of a death, since no orphan need ever be seen before its fence. */
   public void note(ClusterState state, ClusterChange change) {
     if (change instanceof ClusterChange.ServerDied died
         && !orphansOf(died.server(), state).isEmpty()) {
       admission.yieldToRecovery();
-    } else if (change instanceof ClusterChange.LogBequeathed fenced) {
-      leases.fenced(orphansOf(fenced.server(), state));
     }
   }
 
@@ -175,19 +172,12 @@ public final class AssignmentDriver {
     if (shard.phase() == Phase.OPEN) {
       slowOpens.forget(shard.id());
     }
-    if (shard.phase() == Phase.RECOVERING || shard.assignment().formerLease().isZero()) {
-      leases.forget(shard.id());
-    }
+
     if (shard.phase() != Phase.CLOSED) {
       resting.remove(shard.id());
       return false;
     }
-    leases.beginCounting(shard);
-    if (!shard.goal().isServing()) {
-      outwaitLease(transaction, shard);
-      return false;
-    }
-    return findServer(transaction, shard);
+    return shard.goal().isServing() && findServer(transaction, shard);
   }
 
   private boolean findServer(
@@ -195,12 +185,10 @@ public final class AssignmentDriver {
     int abandoned = slowOpens.abandonedOpens(shard.id());
     if (abandoned > 0 && resting.add(shard.id())) {
       lookAgain(transaction, shard.id(), ELSEWHERE.after(abandoned));
-      outwaitLease(transaction, shard);
       return false;
     }
     if (shard.isQuarantined()) {
       quarantine.enqueue(transaction.state(), shard);
-      outwaitLease(transaction, shard);
       return false;
     }
     if (shard.goal() instanceof TargetState.OpenOn(var server)
@@ -225,25 +213,6 @@ public final class AssignmentDriver {
         && !state.directives().isDrained(state.servers().get(server).name());
   }
 
-  /**
-   * A shard that reopens leaves its new server to wait for the lease, while it replays. One that
-   * stays closed waits here; so no split, merge or drop ever has a lease to pass on, and an
-   * alteration can pass it over.
-   */
-  private void outwaitLease(
-      Transaction<ClusterState, ClusterChange, Effect> transaction, ShardState shard) {
-    if (shard.isAtRest()) {
-      return;
-    }
-    Duration remaining = leases.remaining(shard);
-    if (remaining.isZero()) {
-      transaction.change(
-          new ClusterChange.ShardsAdvanced(Advance.LEASE_ENDED, List.of(shard.id())));
-    } else {
-      lookAgain(transaction, shard.id(), remaining);
-    }
-  }
-
   private void lookAgain(
       Transaction<ClusterState, ClusterChange, Effect> transaction, ShardId shard, Duration delay) {
     transaction.after(
@@ -263,7 +232,7 @@ public final class AssignmentDriver {
     flushes.forget(shard);
     handovers.forget(shard);
     slowOpens.forget(shard);
-    leases.forget(shard);
+
     resting.remove(shard);
     unplaced.remove(shard);
   }

@@ -20,7 +20,6 @@ import io.refloat.coordinator.state.TableId;
 import io.refloat.coordinator.state.TableState;
 import io.refloat.coordinator.state.UnflushedWalRef;
 import io.refloat.environment.Backoff;
-import io.refloat.environment.ClusterVersion;
 import io.refloat.procedure.Transaction;
 import io.refloat.protocol.DraftedOpens;
 import io.refloat.protocol.control.Close;
@@ -63,7 +62,7 @@ final class CommandDispatcher {
 
   private final Term term;
   private final PendingCommands pending;
-  private final LeaseExpiries leases;
+
   private final SlowOpenPolicy slowOpens;
   private final WalSplitPlanner tails;
   private final Handovers handovers;
@@ -80,19 +79,18 @@ final class CommandDispatcher {
       ShardState shard,
       boolean isNewOpen,
       boolean leavesFilesOut,
-      Duration lease,
       boolean mayHandOver,
       boolean isDropped) {
     ShardCommand.Builder encode() {
       var command =
           ShardCommand.newBuilder().setShardId(shard.id().value()).setEpoch(shard.epoch().value());
       if (isNewOpen && leavesFilesOut) {
-        return command.setOpenUnlisted(StateWire.open(shard, List.of(), lease));
+        return command.setOpenUnlisted(StateWire.open(shard, List.of()));
       }
       return switch (need.kind()) {
         case OPEN ->
             isNewOpen
-                ? command.setOpen(StateWire.open(shard, lease))
+                ? command.setOpen(StateWire.open(shard))
                 : command.setInquiry(Inquiry.getDefaultInstance());
         case FLUSH -> command.setFlush(Flush.newBuilder().setRequest(need.flushRequest()));
         case COMPACT -> command.setCompact(Compact.newBuilder().setRequest(need.flushRequest()));
@@ -106,14 +104,13 @@ final class CommandDispatcher {
   CommandDispatcher(
       Term term,
       PendingCommands pending,
-      LeaseExpiries leases,
       SlowOpenPolicy slowOpens,
       WalSplitPlanner tails,
       Handovers handovers) {
     this.handovers = handovers;
     this.term = term;
     this.pending = pending;
-    this.leases = leases;
+
     this.slowOpens = slowOpens;
     this.tails = tails;
   }
@@ -217,8 +214,7 @@ final class CommandDispatcher {
         command.need,
         shard,
         isNewOpen,
-        command.leavesFilesOut(ClusterVersion.V9.isAfter(state.version().active())),
-        isNewOpen ? leases.remaining(shard) : Duration.ZERO,
+        command.leavesFilesOut(),
         handovers.isAllowed(state, shard),
         state.table(shard.table()).stage() == TableState.Stage.DROPPING);
   }

@@ -10,7 +10,6 @@ import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.ShardState;
 import io.refloat.coordinator.state.TableState;
 import io.refloat.coordinator.state.TargetState;
-import io.refloat.environment.ClusterVersion;
 import io.refloat.protocol.Limits;
 import io.refloat.protocol.control.HostingGrpc;
 import io.refloat.protocol.control.PrepareRequest;
@@ -20,7 +19,7 @@ import java.util.Map;
 /**
  * The shards that a move, split or merge is about to close and reopen. Such a shard may hand over
  * its last few edits instead of flushing them, and its next server reads ahead meanwhile. A new
- * coordinator knows of none. From version 10 any shard that an operation will reopen may hand over.
+ * coordinator knows of none. Any other shard that an operation will reopen may hand over too.
  */
 final class Handovers {
   /**
@@ -69,19 +68,15 @@ final class Handovers {
 
   boolean isAllowed(ClusterState state, ShardState shard) {
     TableState table = state.table(shard.table());
-    if (state.handsOverAtAnyClose()) {
-      long forTable = (long) table.shards().size() * Limits.MAX_HANDOVER_BYTES;
-      long more =
-          expected.containsKey(shard.id())
-              ? MORE_FOR_LARGE_TABLES + MORE_FOR_MOVES
-              : Math.min(forTable, MORE_FOR_LARGE_TABLES);
-      return shard.goal() instanceof TargetState.Closed
-          && table.stage() == TableState.Stage.SERVING
-          && state.handoverBytes() < MOST_BYTES_KEPT + more;
-    }
-    return expected.containsKey(shard.id())
-        && state.handoverBytes() < MOST_BYTES_KEPT
-        && !ClusterVersion.V7.isAfter(state.version().active());
+
+    long forTable = (long) table.shards().size() * Limits.MAX_HANDOVER_BYTES;
+    long more =
+        expected.containsKey(shard.id())
+            ? MORE_FOR_LARGE_TABLES + MORE_FOR_MOVES
+            : Math.min(forTable, MORE_FOR_LARGE_TABLES);
+    return shard.goal() instanceof TargetState.Closed
+        && table.stage() == TableState.Stage.SERVING
+        && state.handoverBytes() < MOST_BYTES_KEPT + more;
   }
 
   private void readAhead(ServerState next, ShardState shard) {

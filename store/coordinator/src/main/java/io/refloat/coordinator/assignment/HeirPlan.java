@@ -1,6 +1,5 @@
 package io.refloat.coordinator.assignment;
 
-import com.google.common.collect.Comparators;
 import io.refloat.coordinator.core.StateWire;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.IncarnationId;
@@ -9,7 +8,6 @@ import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.ShardState;
 import io.refloat.coordinator.state.TableId;
 import io.refloat.protocol.control.ShardCommand;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -45,15 +43,15 @@ record HeirPlan(
       return tables;
     }
 
-    /** With no epochs. A lease is waited for in full, since the command follows the fence. */
+    /** With no epochs. */
     List<ShardCommand> opens() {
       var opens = new ArrayList<ShardCommand>(shards.size());
       for (ShardState shard : shards) {
-        Duration lease = Comparators.max(owner.lease(), shard.assignment().formerLease());
+
         opens.add(
             ShardCommand.newBuilder()
                 .setShardId(shard.id().value())
-                .setOpen(StateWire.open(shard, LeaseExpiries.withMargin(lease)))
+                .setOpen(StateWire.open(shard))
                 .build());
       }
       return opens;

@@ -20,9 +20,7 @@ import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.ShardState;
 import io.refloat.coordinator.state.TableId;
 import io.refloat.coordinator.state.TargetState;
-import io.refloat.environment.ClusterVersion;
 import io.refloat.procedure.Transaction;
-import io.refloat.protocol.DraftedOpens;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.control.DeadLog;
@@ -150,9 +148,8 @@ final class HeirPlanner {
         .forEach(id -> told.put(id, state.servers().get(id)));
     requireNonNull(plans.get(owner)).heirs.servers().forEach(it -> told.put(it.incarnation(), it));
     var request = PrepareRequest.newBuilder().setOwner(owner.value()).setSealed(log);
-    if (term.network().version().allows(ClusterVersion.V7)) {
-      term.environment().start("prepare", () -> told.values().forEach(it -> send(it, request)));
-    }
+
+    term.environment().start("prepare", () -> told.values().forEach(it -> send(it, request)));
   }
 
   private Optional<Planning> forget(IncarnationId owner) {
@@ -247,10 +244,7 @@ final class HeirPlanner {
   private CompletableFuture<PrepareReply> send(ServerState heir, PrepareRequest.Builder draft) {
     draft.setTo(term.addressee(heir.incarnation()));
     Network network = term.network();
-    PrepareRequest request =
-        network.version().allows(ClusterVersion.V7)
-            ? draft.build()
-            : DraftedOpens.withoutDraft(draft.build());
+    PrepareRequest request = draft.build();
     return Network.withoutThrowing(
         () ->
             network.call(

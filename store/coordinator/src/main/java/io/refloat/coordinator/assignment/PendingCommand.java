@@ -7,7 +7,6 @@ import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.ShardState;
 import io.refloat.coordinator.state.SortedFileRef;
 import io.refloat.coordinator.state.TargetState;
-import io.refloat.protocol.GrpcNetwork;
 import java.util.Optional;
 
 /**
@@ -56,9 +55,6 @@ final class PendingCommand {
   final Need need;
   final long bytesToReplay;
 
-  /** An open may have to wait this long for a former owner's lease. */
-  final long leaseNanos;
-
   /** Roughly the size of its command. */
   final long bytes;
 
@@ -90,7 +86,6 @@ final class PendingCommand {
     this.givenNanos = nowNanos;
     this.sinceNanos = nowNanos;
     this.advancedNanos = nowNanos;
-    this.leaseNanos = shard.assignment().formerLease().toNanos();
   }
 
   void advanceTo(long told, long nowNanos) {
@@ -113,11 +108,8 @@ final class PendingCommand {
     return isNewOpen() && bytesToReplay > 0;
   }
 
-  /** An older server refuses to ask for the files, so then every other call brings them. */
-  boolean leavesFilesOut(boolean serverMayBeOlder) {
-    boolean triesWhole =
-        serverMayBeOlder && failures > 0 && calls % 2 == 0 && bytes < GrpcNetwork.MAX_MESSAGE_BYTES;
-    return bytes > MOST_BYTES_OF_OPEN && !triesWhole;
+  boolean leavesFilesOut() {
+    return bytes > MOST_BYTES_OF_OPEN;
   }
 
   static boolean fitsOneOpen(ShardState shard) {

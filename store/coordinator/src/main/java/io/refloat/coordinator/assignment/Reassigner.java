@@ -10,7 +10,6 @@ import io.refloat.coordinator.state.FencedWalState;
 import io.refloat.coordinator.state.IncarnationId;
 import io.refloat.coordinator.state.LoggedState;
 import io.refloat.coordinator.state.ServerState;
-import io.refloat.environment.ClusterVersion;
 import io.refloat.procedure.Transaction;
 import io.refloat.storage.FencedLog.Span;
 import io.refloat.storage.StoragePath;
@@ -153,7 +152,7 @@ public final class Reassigner {
             .filter(
                 it -> planner.needsPlan(state, it) && logged.isAtRevision(it, state.revisionOf(it)))
             .toList();
-    if (owners.isEmpty() || ClusterVersion.V6.isAfter(state.version().active())) {
+    if (owners.isEmpty()) {
       return;
     }
     // A new coordinator has yet to hear from some, but will have by the time of the fences.

@@ -219,7 +219,6 @@ final class SlowOpenPolicy {
     var stragglers = new StragglerRule(Duration.ofNanos(grace));
     return still > timeouts.open().toNanos()
         || (stragglers.isLate(taken, 0)
-            && taken > 2 * open.leaseNanos
             && detector.liveServers() > 1
             && stragglers.isLate(taken, usualNanos(open)));
   }

@@ -2,7 +2,6 @@ package io.refloat.coordinator.backup;
 
 import io.grpc.Status;
 import io.refloat.backup.BackupException;
-import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Deadline;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.Address;
@@ -119,13 +118,13 @@ final class CopyDispatcher {
     return ask(server, files, Deadline.after(environment, timeout));
   }
 
-  /** A server of version 6 would begin the batch again each time that it was asked. */
   private Batch ask(Address server, List<BackupFile> files, Deadline due) {
     var request = template.toBuilder().addAllFiles(files).build();
-    Duration timeout =
-        network.version().allows(ClusterVersion.V7) ? Limits.CALL_TIMEOUT : due.remaining();
+
     return new Batch(
-        files, due, network.call(server, BackupsGrpc.getCopyFilesMethod(), request, timeout));
+        files,
+        due,
+        network.call(server, BackupsGrpc.getCopyFilesMethod(), request, Limits.CALL_TIMEOUT));
   }
 
   private boolean hasEnded(Address server, Batch batch, Set<Address> live) {

@@ -11,7 +11,6 @@ import io.refloat.coordinator.state.SnapshotHead;
 import io.refloat.coordinator.state.SnapshotPart;
 import io.refloat.coordinator.state.Transfer;
 import io.refloat.environment.ClusterInstant;
-import io.refloat.environment.ClusterVersion;
 import io.refloat.protocol.backup.BackupManifest;
 import io.refloat.protocol.snapshot.StoredSnapshotPart;
 import java.io.IOException;
@@ -69,9 +68,7 @@ record SnapshotImport(TransferContext context, BackupRepository repository, Room
   }
 
   private static SnapshotHead headIn(ClusterState state, SnapshotHead head) {
-    return ClusterVersion.V8.isAfter(state.version().active())
-        ? head
-        : head.restoredAt(new ClusterInstant(state.time().micros(), state.time().steps()));
+    return head.restoredAt(new ClusterInstant(state.time().micros(), state.time().steps()));
   }
 
   private void record(SnapshotHead head, List<StoredSnapshotPart> parts, AssignmentEpoch epoch)

@@ -28,7 +28,6 @@ import io.refloat.protocol.table.FormerLimits;
 import io.refloat.protocol.table.TableSchema;
 import io.refloat.storage.FencedLog.Span;
 import io.refloat.storage.Locator;
-import java.time.Duration;
 import java.util.List;
 
 /** Turns the state's values into the protocol's messages, and back. */
@@ -207,19 +206,18 @@ public final class StateWire {
   }
 
   /** All that a server needs in order to open a shard. */
-  public static Open open(ShardState shard, Duration serveAfter) {
-    return open(shard, shard.contents().files(), serveAfter);
+  public static Open open(ShardState shard) {
+    return open(shard, shard.contents().files());
   }
 
   /** The same with only these of its files. */
-  public static Open open(ShardState shard, List<SortedFileRef> files, Duration serveAfter) {
+  public static Open open(ShardState shard, List<SortedFileRef> files) {
     var whole = range(shard.range());
     var open =
         Open.newBuilder()
             .setTableId(shard.table().value())
             .setRange(whole)
-            .setFilesLostThroughEpoch(shard.contents().filesLostThrough().value())
-            .setServeAfterMillis(Math.toIntExact(Math.ceilDiv(serveAfter.toNanos(), 1_000_000)));
+            .setFilesLostThroughEpoch(shard.contents().filesLostThrough().value());
     for (SortedFileRef file : files) {
       open.addFiles(
           located(file)

@@ -1,6 +1,5 @@
 package io.refloat.coordinator.detection;
 
-import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
 import io.refloat.environment.SilenceFeed;
 import io.refloat.environment.SilentNodes;
@@ -105,9 +104,7 @@ public final class DomainWatch implements AutoCloseable {
 
   private synchronized void list() {
     List<WatchedNode> now = topology.get();
-    // A node of an older build answers no probes, and so could not vouch for its rack.
-    if (!network.version().allows(ClusterVersion.V6)
-        || now.stream().noneMatch(WatchedNode::isFileNode)) {
+    if (now.stream().noneMatch(WatchedNode::isFileNode)) {
       now = List.of();
     }
     if (!now.equals(watched)) {

@@ -66,9 +66,7 @@ final class ChangeCodec implements Codec<ClusterChange> {
           new ClusterChange.TimeRecorded(in.time().with(in.list(AnchorCodec::read)));
       case RoomCodec.CHANGE -> new ClusterChange.RoomRecorded(RoomCodec.read(in));
       case 150 -> new ClusterChange.VersionRecorded(in.version());
-      case 20 ->
-          new ClusterChange.ServerJoined(
-              in.text(), in.text(), Address.parse(in.text()), in.number(), in.millis());
+      case 20 -> readJoin(in);
       case 21 -> new ClusterChange.ServerReady(in.server());
       case 22, 31 -> new ClusterChange.ServerDied(in.server(), in.text(), in.number(), tag == 31);
       case 26 -> new ClusterChange.RecoveryEnded(in.server(), in.number());
@@ -138,8 +136,8 @@ final class ChangeCodec implements Codec<ClusterChange> {
 
   private static void write(ClusterChange.OfServer change, StateEncoder out) {
     switch (change) {
-      case ClusterChange.ServerJoined(var name, var rack, var address, long token, var lease) ->
-          out.number(20).text(name).text(rack).text(address.toString()).number(token).millis(lease);
+      case ClusterChange.ServerJoined(var name, var rack, var address, long token) ->
+          out.number(20).text(name).text(rack).text(address.toString()).number(token).unusedLease();
       case ClusterChange.ServerReady(var server) -> out.number(21).server(server);
       case ClusterChange.ManifestRecorded(var server, var place, var dropped) ->
           out.number(30).server(server).place(place).list(dropped, StateEncoder::number);
@@ -260,5 +258,12 @@ final class ChangeCodec implements Codec<ClusterChange> {
 
   private static ClusterChange handover(StoredHandover stored) {
     return new ClusterChange.ShardHandedOver(new ShardId(stored.getShardId()), stored.getEdits());
+  }
+
+  private static ClusterChange readJoin(StateDecoder in) {
+    var joined =
+        new ClusterChange.ServerJoined(in.text(), in.text(), Address.parse(in.text()), in.number());
+    var _ = in.pastLease();
+    return joined;
   }
 }

@@ -77,16 +77,6 @@ public final class ClusterDomain implements Domain<ClusterState, ClusterChange, 
     return state;
   }
 
-  @Override
-  public boolean maySnapshotToLog(ClusterState state) {
-    return state.version().active().isAfter(ClusterVersion.V6);
-  }
-
-  @Override
-  public boolean mayStoreTimeInStep(ClusterState state) {
-    return state.version().active().isAfter(ClusterVersion.V9);
-  }
-
   private void requireReadable(ClusterState state) {
     ClusterVersion active = state.version().active();
     if (active.isAfter(supported.newest())) {

@@ -47,23 +47,20 @@ final class ClusterImageFormat {
   /** Written until the cluster is at version 11. */
   private static final int BEFORE_V11 = 16;
 
-  /** Written until the cluster is at version 10. It has no record of storage's room. */
-  private static final int BEFORE_V10 = 15;
+  /** This and the older ones are only read. It has no record of storage's room. */
+  private static final int WITHOUT_ROOM = 15;
 
-  /**
-   * Written until the cluster is at version 9. Its schemas are fields by position, with no returned
-   * rows.
-   */
-  private static final int BEFORE_V9 = 14;
+  /** Its schemas are fields by position, with no returned rows. */
+  private static final int WITH_SCHEMAS_BY_POSITION = 14;
 
-  /** Written until the cluster is at version 8. Its tables have inherited no steps of the time. */
-  private static final int BEFORE_V8 = 13;
+  /** Its tables have inherited no steps of the time. */
+  private static final int WITHOUT_INHERITED_STEPS = 13;
 
-  /** Written until the cluster is at version 7. It has no bulk loads. */
-  private static final int BEFORE_V7 = 12;
+  /** It has no bulk loads. */
+  private static final int WITHOUT_LOADS = 12;
 
-  /** Written until the cluster is at version 6. It has no snapshots of tables, or cleared files. */
-  private static final int BEFORE_V6 = 11;
+  /** It has no snapshots of tables, or cleared files. */
+  private static final int WITHOUT_SNAPSHOTS = 11;
 
   private static final int GIVEN_UP = 1;
   private static final int CLEARED = 2;
@@ -102,14 +99,12 @@ final class ClusterImageFormat {
         .number(last.epoch())
         .number(last.incarnation())
         .time(image.time());
-    if (version > BEFORE_V9) {
-      out.list(image.time().anchors(), AnchorCodec::write);
-    }
+    out.list(image.time().anchors(), AnchorCodec::write);
     out.version(image.version())
         .list(image.servers(), ClusterImageFormat::writeServer)
         .list(image.recoveries(), ClusterImageFormat::writeRecovery)
         .bytes(HistoryCodec.encode(image.history().withDetectionsOf(image.recoveries())))
-        .list(image.tables(), (_, table) -> writeTable(out, table, version))
+        .list(image.tables(), ClusterImageFormat::writeTable)
         .list(image.shardsByKey(), ClusterImageFormat::writeShard)
         .list(
             new TreeMap<>(image.sharedFiles()).entrySet(),
@@ -119,34 +114,14 @@ final class ClusterImageFormat {
         .list(image.deadLogs(), ClusterImageFormat::writeDeadLog)
         .list(image.directives().switchedOff(), StateEncoder::automation)
         .list(image.directives().drains(), ClusterImageFormat::writeDrain);
-    if (version > BEFORE_V6) {
-      out.list(image.snapshots(), SnapshotCodec::write)
-          .list(image.transfers(), TransferCodec::write);
-    }
-    if (version > BEFORE_V7) {
-      out.list(image.loads(), LoadCodec::write);
-    }
-    if (version > BEFORE_V10) {
-      RoomCodec.write(out, image.room());
-    }
+    out.list(image.snapshots(), SnapshotCodec::write)
+        .list(image.transfers(), TransferCodec::write)
+        .list(image.loads(), LoadCodec::write);
+    RoomCodec.write(out, image.room());
   }
 
   private static int formatAt(ClusterVersion active) {
-    if (ClusterVersion.V6.isAfter(active)) {
-      return BEFORE_V6;
-    }
-    if (ClusterVersion.V7.isAfter(active)) {
-      return BEFORE_V7;
-    }
-    if (ClusterVersion.V8.isAfter(active)) {
-      return BEFORE_V8;
-    }
-    if (ClusterVersion.V9.isAfter(active)) {
-      return BEFORE_V9;
-    }
-    if (ClusterVersion.V10.isAfter(active)) {
-      return BEFORE_V10;
-    }
+
     return active.allows(Feature.SNAPSHOT_FORMAT_17) ? VERSION : BEFORE_V11;
   }
 
@@ -157,7 +132,8 @@ final class ClusterImageFormat {
     }
 
     var counters = new IdCounters(in.number(), in.number(), in.number(), in.number());
-    TimeRecord time = in.time().with(version > BEFORE_V9 ? in.list(AnchorCodec::read) : List.of());
+    TimeRecord time =
+        in.time().with(version > WITH_SCHEMAS_BY_POSITION ? in.list(AnchorCodec::read) : List.of());
     VersionRecord clusterVersion =
         version > WITHOUT_GRANULARITY ? in.version() : VersionRecord.NONE;
     List<ServerState> servers = in.list(ClusterImageFormat::readServer);
@@ -182,10 +158,10 @@ final class ClusterImageFormat {
             Set.copyOf(in.list(StateDecoder::automation)),
             in.list(
                 _ -> new Drain(in.text(), in.number(), in.list(StateDecoder::shardId), in.flag()))),
-        version > BEFORE_V6 ? in.list(SnapshotCodec::read) : List.of(),
-        version > BEFORE_V6 ? in.list(TransferCodec::read) : List.of(),
-        version > BEFORE_V7 ? in.list(LoadCodec::read) : List.of(),
-        version > BEFORE_V10 ? RoomCodec.read(in) : RoomRecord.NONE);
+        version > WITHOUT_SNAPSHOTS ? in.list(SnapshotCodec::read) : List.of(),
+        version > WITHOUT_SNAPSHOTS ? in.list(TransferCodec::read) : List.of(),
+        version > WITHOUT_LOADS ? in.list(LoadCodec::read) : List.of(),
+        version > WITHOUT_ROOM ? RoomCodec.read(in) : RoomRecord.NONE);
   }
 
   private static void writeDeadLog(StateEncoder out, FencedWalState log) {
@@ -224,7 +200,7 @@ final class ClusterImageFormat {
         .text(server.rack())
         .text(server.address().toString())
         .number(server.joinToken())
-        .millis(server.lease())
+        .unusedLease()
         .choice(server.stage(), SERVER_STAGES);
   }
 
@@ -235,8 +211,7 @@ final class ClusterImageFormat {
         in.text(),
         Address.parse(in.text()),
         in.number(),
-        in.millis(),
-        in.choice(SERVER_STAGES));
+        in.pastLease().choice(SERVER_STAGES));
   }
 
   private static void writeRecovery(StateEncoder out, RecoveryState recovery) {
@@ -263,34 +238,17 @@ final class ClusterImageFormat {
         new RecoveryState.Times(in.number(), in.number(), in.number(), 0, false));
   }
 
-  private static void writeTable(StateEncoder out, TableState.Head table, int version) {
-    if (version > BEFORE_V9) {
-      out.bytes(StateWire.schema(table.schema()).toByteArray());
-    } else {
-      writeSchemaByPosition(out, table.schema(), version);
-    }
+  private static void writeTable(StateEncoder out, TableState.Head table) {
+    out.bytes(StateWire.schema(table.schema()).toByteArray());
     out.number(table.spreadVersion())
         .choice(table.stage(), TABLE_STAGES)
         .number(table.mapVersion())
         .number(table.firstShards());
   }
 
-  private static void writeSchemaByPosition(StateEncoder out, TableDescriptor schema, int version) {
-    out.table(schema.table())
-        .text(schema.name())
-        .number(schema.version())
-        .list(schema.families(), StateEncoder::family)
-        .number(schema.lastFamilyId())
-        .granularity(schema.granularity());
-    if (version > BEFORE_V8) {
-      out.list(
-          schema.inherited().all(), (_, it) -> out.number(it.fromMicros()).number(it.toMicros()));
-    }
-  }
-
   private static TableState.Head readTable(StateDecoder in, long version) {
     TableDescriptor schema =
-        version > BEFORE_V9
+        version > WITH_SCHEMAS_BY_POSITION
             ? StateWire.schema(in.message(TableSchema.parser()))
             : readSchemaByPosition(in, version);
     return new TableState.Head(
@@ -305,7 +263,7 @@ final class ClusterImageFormat {
         in.list(StateDecoder::family),
         in.integer(),
         in.granularity(version > WITHOUT_GRANULARITY),
-        version > BEFORE_V8
+        version > WITHOUT_INHERITED_STEPS
             ? new InheritedSteps(in.list(_ -> new InheritedSteps.Skip(in.number(), in.number())))
             : InheritedSteps.NONE,
         false,
@@ -345,7 +303,7 @@ final class ClusterImageFormat {
         .number(assignment.epoch().value())
         .number(assignment.changesRecorded())
         .number(assignment.flushedThrough())
-        .millis(assignment.formerLease())
+        .unusedLease()
         .number(assignment.crashes().inARow())
         .number(assignment.crashes().whileOpening())
         .flag(assignment.crashes().singledOut())
@@ -367,8 +325,7 @@ final class ClusterImageFormat {
             in.epoch(),
             in.number(),
             in.number(),
-            in.millis(),
-            new CrashCount(in.integer(), in.integer(), in.flag()));
+            new CrashCount(in.pastLease().integer(), in.integer(), in.flag()));
     return new ShardState(id, table, range, contents, assignment, in.goal(), in.number());
   }
 

@@ -196,6 +196,12 @@ final class StateDecoder {
     }
   }
 
+  /** Skips the length of a read lease, which earlier releases stored. */
+  StateDecoder pastLease() {
+    var _ = number();
+    return this;
+  }
+
   VersionRecord version() {
     return new VersionRecord(new ClusterVersion(integer()), flag());
   }

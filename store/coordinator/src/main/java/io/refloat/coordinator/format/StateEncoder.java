@@ -149,6 +149,11 @@ final class StateEncoder {
     };
   }
 
+  /** Fills the place of a read lease, which earlier releases stored. */
+  StateEncoder unusedLease() {
+    return number(0);
+  }
+
   StateEncoder version(VersionRecord version) {
     return number(version.active().number()).flag(version.announced());
   }

@@ -14,7 +14,6 @@ import io.refloat.coordinator.state.RowKeyRange;
 import io.refloat.coordinator.state.Snapshot;
 import io.refloat.coordinator.state.SnapshotRegistry;
 import io.refloat.coordinator.state.TableState;
-import io.refloat.environment.ClusterVersion;
 import io.refloat.procedure.ProcedureId;
 import io.refloat.procedure.Transaction;
 import io.refloat.protocol.Limits;
@@ -94,7 +93,7 @@ public final class UndoExpiry {
       Transaction<ClusterState, ClusterChange, Effect> transaction, StorageSpace space) {
     ClusterState state = transaction.state();
     RoomRecord room = shortage.observe(space, state, transaction.clock());
-    if (!room.equals(state.room()) && !ClusterVersion.V10.isAfter(state.version().active())) {
+    if (!room.equals(state.room())) {
       transaction.change(new ClusterChange.RoomRecorded(room));
     }
   }

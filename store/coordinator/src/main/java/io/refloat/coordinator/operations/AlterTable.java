@@ -63,14 +63,7 @@ public record AlterTable(
 
   @Override
   public Refusable storableAt(ClusterVersion version) {
-    if (!settings.isEmpty()) {
-      return needing(Feature.TABLE_SETTINGS.since(), version);
-    }
-    return ClusterVersion.V6.isAfter(version)
-        ? new AlterTable(table, changes, dropped, keepsCells)
-        : ClusterVersion.V9.isAfter(version)
-            ? new AlterTable(table, changes, dropped, keepsCells, undoable)
-            : this;
+    return settings.isEmpty() ? this : needing(Feature.TABLE_SETTINGS.since(), version);
   }
 
   @Override

@@ -10,7 +10,6 @@ import io.refloat.coordinator.state.RowKeyRange;
 import io.refloat.coordinator.state.ShardState;
 import io.refloat.coordinator.state.SortedFileRef;
 import io.refloat.coordinator.state.StagedLoad;
-import io.refloat.environment.ClusterVersion;
 import io.refloat.procedure.Lock;
 import io.refloat.procedure.Next;
 import io.refloat.procedure.Plan;
@@ -151,11 +150,6 @@ public record AttachFiles(
         .filter(it -> !left.remove(staged.pathOf(it)))
         .findFirst()
         .map(it -> "file %d is named twice, or is not of bulk load %d".formatted(it, load));
-  }
-
-  @Override
-  public Refusable storableAt(ClusterVersion version) {
-    return needing(ClusterVersion.V7, version);
   }
 
   @Override

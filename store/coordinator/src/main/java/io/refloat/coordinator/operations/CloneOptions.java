@@ -2,7 +2,6 @@ package io.refloat.coordinator.operations;
 
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.Snapshot;
-import io.refloat.environment.ClusterVersion;
 import io.refloat.protocol.admin.SnapshotSource;
 import java.util.Optional;
 
@@ -27,12 +26,6 @@ public record CloneOptions(
   /** Why no table can be made of that snapshot, if so. */
   Optional<Refusal> refusal(ClusterState state, String snapshot) {
     return Refusal.unlessSnapshotExists(state, snapshot)
-        .or(
-            () ->
-                Refusal.when(
-                    keepsAllVersions && ClusterVersion.V10.isAfter(state.version().active()),
-                    Refusal.Kind.INVALID,
-                    "a clone without limits on versions needs cluster version 10"))
         .or(() -> state.snapshots().named(snapshot).flatMap(it -> refusal(state, it)));
   }
 

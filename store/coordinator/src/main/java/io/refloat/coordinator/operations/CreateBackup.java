@@ -4,7 +4,6 @@ import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.core.TransferOrder;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
-import io.refloat.environment.ClusterVersion;
 import io.refloat.procedure.Lock;
 import io.refloat.procedure.Next;
 import io.refloat.procedure.Plan;
@@ -36,13 +35,6 @@ public record CreateBackup(TransferOrder order, int percent) implements Snapshot
       step.keepOnly(List.of(Locks.snapshot(order.snapshot()).exclusive()));
     }
     return steps().copy(step);
-  }
-
-  @Override
-  public Refusable storableAt(ClusterVersion version) {
-    return ClusterVersion.V9.isAfter(version)
-        ? SnapshotOperation.super.storableAt(version)
-        : new CreateBackup(order.freeingTable(), percent);
   }
 
   @Override

@@ -8,7 +8,6 @@ import io.refloat.coordinator.state.RowKeyRange;
 import io.refloat.coordinator.state.ShardState;
 import io.refloat.coordinator.state.SnapshotRegistry;
 import io.refloat.coordinator.state.TableState;
-import io.refloat.environment.ClusterVersion;
 import io.refloat.procedure.Lock;
 import io.refloat.procedure.Next;
 import io.refloat.procedure.Plan;
@@ -29,11 +28,6 @@ public record CreateSnapshot(String table, String name, long expiresMicros, RowK
     implements SnapshotOperation {
   public CreateSnapshot(String table, String name) {
     this(table, name, 0, RowKey.UNBOUNDED);
-  }
-
-  @Override
-  public Refusable storableAt(ClusterVersion version) {
-    return needing(expiresMicros == 0 ? ClusterVersion.V6 : ClusterVersion.V7, version);
   }
 
   @Override

@@ -68,7 +68,7 @@ public record CreateTable(
 
   private Step<ClusterState, ClusterChange, Effect> addFirstShards(
       Step<ClusterState, ClusterChange, Effect> step) {
-    if (splitKeys.size() <= SLICE || !step.state().version().active().isAfter(ClusterVersion.V6)) {
+    if (splitKeys.size() <= SLICE) {
       return step.change(new ClusterChange.TableAdded(table, families, splitKeys, granularity));
     }
     return step.change(new ClusterChange.TableAdded(table, families, List.of(), granularity))

@@ -8,7 +8,6 @@ import io.refloat.coordinator.state.IncarnationId;
 import io.refloat.coordinator.state.RowKeyRange;
 import io.refloat.coordinator.state.ShardState;
 import io.refloat.coordinator.state.TableState;
-import io.refloat.environment.ClusterVersion;
 import io.refloat.procedure.Next;
 import io.refloat.procedure.Plan;
 import io.refloat.procedure.Step;
@@ -29,11 +28,6 @@ public record DropTable(String table, boolean undoable) implements Operation {
   /** For good. */
   public DropTable(String table) {
     this(table, false);
-  }
-
-  @Override
-  public Refusable storableAt(ClusterVersion version) {
-    return ClusterVersion.V6.isAfter(version) ? new DropTable(table) : this;
   }
 
   @Override

@@ -23,7 +23,7 @@ import java.util.Optional;
 public record FinalizeUpgrade(ClusterVersion target, String obstacle) implements Refusable {
   /** As a coordinator that took over must see it, which the survey may have missed. */
   public FinalizeUpgrade under(VersionRange supported) {
-    return supported.contains(target)
+    return !target.isAfter(supported.newest())
         ? this
         : new FinalizeUpgrade(target, "the active coordinator supports only " + supported);
   }

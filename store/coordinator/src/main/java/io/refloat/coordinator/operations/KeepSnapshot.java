@@ -3,7 +3,6 @@ package io.refloat.coordinator.operations;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
-import io.refloat.environment.ClusterVersion;
 import io.refloat.procedure.Lock;
 import io.refloat.procedure.Plan;
 import io.refloat.procedure.Step;
@@ -31,11 +30,6 @@ public record KeepSnapshot(String name, long expiresMicros) implements SnapshotO
   @Override
   public Optional<Refusal> refusal(ClusterState state) {
     return Refusal.unlessSnapshotExists(state, name);
-  }
-
-  @Override
-  public Refusable storableAt(ClusterVersion version) {
-    return needing(ClusterVersion.V7, version);
   }
 
   @Override

@@ -11,7 +11,6 @@ import io.refloat.coordinator.state.ShardState;
 import io.refloat.coordinator.state.Snapshot;
 import io.refloat.coordinator.state.TableId;
 import io.refloat.coordinator.state.TableState;
-import io.refloat.environment.ClusterVersion;
 import io.refloat.procedure.Lock;
 import io.refloat.procedure.Next;
 import io.refloat.procedure.Plan;
@@ -81,7 +80,7 @@ public record ReplaceRows(
   }
 
   private Next flush(Step<ClusterState, ClusterChange, Effect> step) {
-    if (mayRenew(step.state())) {
+    if (mayRenew()) {
       step.send(new Effect.AwaitExhaustion(step.id()));
     }
     // A restore is answered once it is verified, and a truncation if disks are exhausted.
@@ -193,16 +192,14 @@ public record ReplaceRows(
         .orElseGet(() -> ShardSteps.open(step, shardsIn(step.state())));
   }
 
-  private boolean mayRenew(ClusterState state) {
-    return origin() == SnapshotOrigin.TRUNCATE
-        && !undoable
-        && !ClusterVersion.V9.isAfter(state.version().active());
+  private boolean mayRenew() {
+    return origin() == SnapshotOrigin.TRUNCATE && !undoable;
   }
 
   private Optional<TableRenewal> renewal(Step<ClusterState, ClusterChange, Effect> step) {
     return step.state()
         .tableNamed(table)
-        .filter(_ -> mayRenew(step.state()))
+        .filter(_ -> mayRenew())
         .map(it -> new TableRenewal(step, it));
   }
 

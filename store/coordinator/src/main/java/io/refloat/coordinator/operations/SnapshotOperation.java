@@ -1,7 +1,5 @@
 package io.refloat.coordinator.operations;
 
-import io.refloat.environment.ClusterVersion;
-
 /** A procedure that takes, uses or deletes a snapshot. */
 public sealed interface SnapshotOperation extends Refusable
     permits CreateSnapshot,
@@ -10,9 +8,4 @@ public sealed interface SnapshotOperation extends Refusable
         CloneTable,
         ReplaceRows,
         CreateBackup,
-        RestoreBackup {
-  @Override
-  default Refusable storableAt(ClusterVersion version) {
-    return needing(ClusterVersion.V6, version);
-  }
-}
+        RestoreBackup {}

@@ -39,7 +39,7 @@ record SnapshotSteps(Step<ClusterState, ClusterChange, Effect> step, String name
         new ClusterChange.SnapshotBegun(
             new SnapshotHead(
                 name,
-                table.schema().forRows(range, step.state().version().active()),
+                table.schema().forRows(range),
                 range,
                 now,
                 step.timeOfDay().orElse(step.wallMicros()),

@@ -4,7 +4,6 @@ import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.StagedLoad;
-import io.refloat.environment.ClusterVersion;
 import io.refloat.procedure.Lock;
 import io.refloat.procedure.Next;
 import io.refloat.procedure.Plan;
@@ -79,11 +78,6 @@ public record StageFiles(String table, int files, int percent) implements Refusa
                     .tableNamed(table)
                     .flatMap(it -> it.schema().settings().barToWrites(table))
                     .map(why -> new Refusal(Refusal.Kind.INVALID, why)));
-  }
-
-  @Override
-  public Refusable storableAt(ClusterVersion version) {
-    return needing(ClusterVersion.V7, version);
   }
 
   @Override

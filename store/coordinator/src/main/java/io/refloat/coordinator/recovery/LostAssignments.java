@@ -16,7 +16,6 @@ import io.refloat.coordinator.state.ServerState;
 import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.ShardState;
 import io.refloat.coordinator.state.TargetState;
-import io.refloat.environment.ClusterVersion;
 import io.refloat.procedure.ProcedureId;
 import io.refloat.procedure.Transaction;
 import io.refloat.protocol.OpenSources;
@@ -82,7 +81,7 @@ public final class LostAssignments {
       }
     }
     for (ServerState server : state.servers().latest()) {
-      if (isActiveIn(state) && server.stage() == ServerState.Stage.LIVE) {
+      if (server.stage() == ServerState.Stage.LIVE) {
         unheard.add(server.incarnation());
         ask(server);
       }
@@ -130,7 +129,7 @@ public final class LostAssignments {
       HandoverReport close) {
     ClusterState state = transaction.state();
     ShardState shard = stillOpen(state, close).orElse(null);
-    if (!isActiveIn(state) || shard == null || !shard.server().equals(server)) {
+    if (shard == null || !shard.server().equals(server)) {
       return;
     }
     beginMending(state);
@@ -216,9 +215,7 @@ public final class LostAssignments {
     }
     var id = new ShardId(open.getShardId());
     if (!shard.id().equals(id)) {
-      if (ClusterVersion.V10.isAfter(state.version().active())
-          || !shard.isNew()
-          || !state.findShard(id).map(ShardState::isNew).orElse(true)) {
+      if (!shard.isNew() || !state.findShard(id).map(ShardState::isNew).orElse(true)) {
         return false;
       }
       transaction.change(new ClusterChange.ShardRenumbered(shard.id(), id));
@@ -258,7 +255,7 @@ public final class LostAssignments {
       Transaction<ClusterState, ClusterChange, Effect> transaction, long epoch) {
     ClusterState state = transaction.state();
     ReceiptChecker.checkEpoch(transaction, epoch);
-    if (isActiveIn(state) && epoch > (isMending ? givenThrough : state.counters().epoch())) {
+    if (epoch > (isMending ? givenThrough : state.counters().epoch())) {
       beginMending(state);
       lostEpochs.putIfAbsent(epoch, false);
     }
@@ -275,8 +272,7 @@ public final class LostAssignments {
   /** Call it whenever a server has died. */
   public void endRollCallIfDue(ClusterState state) {
     if (!rollCall.isDone()
-        && (!isActiveIn(state)
-            || unheard.stream().noneMatch(state.servers()::isLiving)
+        && (unheard.stream().noneMatch(state.servers()::isLiving)
             || hasPassed(term.timeouts().giveUp(), beganNanos))) {
       rollCall.complete(true);
     }
@@ -320,8 +316,7 @@ public final class LostAssignments {
     return shard.isAtRest()
         || (close != null
             && close.epoch().equals(shard.epoch())
-            && shard.assignment().hasLivingOwner()
-            && shard.assignment().formerLease().isZero());
+            && shard.assignment().hasLivingOwner());
   }
 
   private ShardState onceClosed(ShardState shard) {
@@ -329,7 +324,7 @@ public final class LostAssignments {
   }
 
   private static long sourcesOf(ShardState closed) {
-    return OpenSources.fingerprint(StateWire.open(closed, Duration.ZERO));
+    return OpenSources.fingerprint(StateWire.open(closed));
   }
 
   private void close(
@@ -365,9 +360,5 @@ public final class LostAssignments {
 
   private boolean hasPassed(Duration time, long sinceNanos) {
     return term.nanos() - sinceNanos >= time.toNanos();
-  }
-
-  private static boolean isActiveIn(ClusterState state) {
-    return !ClusterVersion.V9.isAfter(state.version().active());
   }
 }

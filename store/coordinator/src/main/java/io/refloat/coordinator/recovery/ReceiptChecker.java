@@ -8,7 +8,6 @@ import io.refloat.coordinator.state.ClusterHistory.FencedEnd;
 import io.refloat.coordinator.state.ClusterHistory.ReportedLoss;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.IncarnationId;
-import io.refloat.environment.ClusterVersion;
 import io.refloat.procedure.ProcedureId;
 import io.refloat.procedure.Transaction;
 import io.refloat.procedure.View;
@@ -67,15 +66,13 @@ public final class ReceiptChecker {
       Transaction<ClusterState, ClusterChange, Effect> transaction,
       IncarnationId server,
       long end) {
-    if (isActiveIn(transaction.state())) {
-      // Each term skips some, since a client may know of a record that old disks have lost.
-      long number = Math.max(lastNumber() + 1, term.engine().generation() << Integer.SIZE);
-      ClusterHistory news =
-          ClusterHistory.of(new FencedEnd(number, server, end, transaction.clock()));
-      fences = fences.with(news);
-      transaction.change(new ClusterChange.HistoryRecorded(news));
-      transaction.send(new Effect.Start(() -> lastDurable = number));
-    }
+    // Each term skips some, since a client may know of a record that old disks have lost.
+    long number = Math.max(lastNumber() + 1, term.engine().generation() << Integer.SIZE);
+    ClusterHistory news =
+        ClusterHistory.of(new FencedEnd(number, server, end, transaction.clock()));
+    fences = fences.with(news);
+    transaction.change(new ClusterChange.HistoryRecorded(news));
+    transaction.send(new Effect.Start(() -> lastDurable = number));
   }
 
   /** For any thread. */
@@ -143,10 +140,8 @@ public final class ReceiptChecker {
   /** Lets the clients that have missed this log or operation go on, now or when they find out. */
   public static void accept(
       Transaction<ClusterState, ClusterChange, Effect> transaction, String path) {
-    if (isActiveIn(transaction.state())) {
-      transaction.change(
-          new ClusterChange.HistoryRecorded(ClusterHistory.of(new ReportedLoss(path, true))));
-    }
+    transaction.change(
+        new ClusterChange.HistoryRecorded(ClusterHistory.of(new ReportedLoss(path, true))));
   }
 
   /** Whether its id is unused or another's, or it may not complete. A forgotten one passes. */
@@ -177,7 +172,7 @@ public final class ReceiptChecker {
       return report(transaction, path);
     }
     String claim = path + "@" + seen;
-    if (!isActiveIn(transaction.state()) || losses.contains(new ReportedLoss(claim, true))) {
+    if (losses.contains(new ReportedLoss(claim, true))) {
       return false;
     }
     if (claims.add(claimant.get().name(), claim)) {
@@ -190,8 +185,7 @@ public final class ReceiptChecker {
   private static boolean report(
       Transaction<ClusterState, ClusterChange, Effect> transaction, String path) {
     ClusterHistory history = transaction.state().history();
-    if (!isActiveIn(transaction.state())
-        || history.losses().contains(new ReportedLoss(path, true))) {
+    if (history.losses().contains(new ReportedLoss(path, true))) {
       return false;
     }
     var loss = new ReportedLoss(path, false);
@@ -207,9 +201,5 @@ public final class ReceiptChecker {
       transaction.change(new ClusterChange.HistoryRecorded(ClusterHistory.of(loss)));
     }
     return true;
-  }
-
-  private static boolean isActiveIn(ClusterState state) {
-    return !ClusterVersion.V8.isAfter(state.version().active());
   }
 }

@@ -1,7 +1,5 @@
 package io.refloat.coordinator.state;
 
-import java.time.Duration;
-
 /**
  * Who owns a shard: a small state machine, of which these methods are all the transitions.
  *
@@ -17,8 +15,6 @@ import java.time.Duration;
  * @param server the owner or, while {@code CLOSED}, the last one
  * @param changesRecorded how many flushes and compactions of this epoch have been recorded
  * @param flushedThrough the files hold every edit of this epoch up to this counter
- * @param formerLease how long after its fence a dead owner may have gone on answering reads; zero
- *     once that time is known to be over
  */
 public record Assignment(
     Phase phase,
@@ -26,17 +22,9 @@ public record Assignment(
     AssignmentEpoch epoch,
     long changesRecorded,
     long flushedThrough,
-    Duration formerLease,
     CrashCount crashes) {
   static final Assignment NEW =
-      new Assignment(
-          Phase.CLOSED,
-          IncarnationId.NONE,
-          AssignmentEpoch.NONE,
-          0,
-          0,
-          Duration.ZERO,
-          CrashCount.NONE);
+      new Assignment(Phase.CLOSED, IncarnationId.NONE, AssignmentEpoch.NONE, 0, 0, CrashCount.NONE);
 
   /** Where the machine stands. */
   public enum Phase {
@@ -59,56 +47,50 @@ public record Assignment(
 
   Assignment opening(IncarnationId owner, AssignmentEpoch next) {
     require(phase == Phase.CLOSED, "be opened");
-    return new Assignment(Phase.OPENING, owner, next, 0, 0, formerLease, crashes);
+    return new Assignment(Phase.OPENING, owner, next, 0, 0, crashes);
   }
 
-  /** The server has waited out the former lease, or it would not have said that it serves. */
   Assignment opened() {
     require(phase == Phase.OPENING, "have opened");
-    return in(Phase.OPEN, Duration.ZERO, crashes.opened());
+    return in(Phase.OPEN, crashes.opened());
   }
 
   Assignment closing() {
     require(phase == Phase.OPENING || phase == Phase.OPEN, "be closed");
-    return in(Phase.CLOSING, formerLease);
+    return in(Phase.CLOSING);
   }
 
   Assignment closed() {
     require(phase == Phase.CLOSING, "have closed");
-    return in(Phase.CLOSED, formerLease);
+    return in(Phase.CLOSED);
   }
 
-  Assignment orphaned(Duration lease) {
+  Assignment orphaned() {
     require(hasLivingOwner(), "lose its owner");
-    return in(Phase.RECOVERING, lease.compareTo(formerLease) > 0 ? lease : formerLease);
+    return in(Phase.RECOVERING);
   }
 
   Assignment with(CrashCount count) {
-    return in(phase, formerLease, count);
+    return in(phase, count);
   }
 
   Assignment recovered() {
     require(phase == Phase.RECOVERING, "be recovered");
-    return in(Phase.CLOSED, formerLease);
-  }
-
-  Assignment leaseEnded() {
-    require(phase == Phase.CLOSED, "outwait a lease");
-    return in(phase, Duration.ZERO);
+    return in(Phase.CLOSED);
   }
 
   Assignment recorded(long flushedCounter) {
     require(phase != Phase.CLOSED, "change its files");
     long flushed = Math.max(flushedThrough, flushedCounter);
-    return new Assignment(phase, server, epoch, changesRecorded + 1, flushed, formerLease, crashes);
+    return new Assignment(phase, server, epoch, changesRecorded + 1, flushed, crashes);
   }
 
-  private Assignment in(Phase next, Duration lease) {
-    return in(next, lease, crashes);
+  private Assignment in(Phase next) {
+    return in(next, crashes);
   }
 
-  private Assignment in(Phase next, Duration lease, CrashCount count) {
-    return new Assignment(next, server, epoch, changesRecorded, flushedThrough, lease, count);
+  private Assignment in(Phase next, CrashCount count) {
+    return new Assignment(next, server, epoch, changesRecorded, flushedThrough, count);
   }
 
   private void require(boolean allowed, String what) {

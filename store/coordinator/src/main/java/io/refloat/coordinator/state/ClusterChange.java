@@ -38,8 +38,7 @@ public sealed interface ClusterChange {
   /** Of what operators have directed. */
   sealed interface OfDirectives extends ClusterChange {}
 
-  record ServerJoined(String name, String rack, Address address, long token, Duration lease)
-      implements OfServer {}
+  record ServerJoined(String name, String rack, Address address, long token) implements OfServer {}
 
   /** It has created its log, and may be given shards. */
   record ServerReady(IncarnationId server) implements OfServer {}
@@ -257,6 +256,7 @@ public sealed interface ClusterChange {
     FLUSHED,
     CLOSING,
     CLOSED,
+    /** Only earlier releases recorded it, and it changes nothing. */
     LEASE_ENDED,
     /** It has served for so long that it is not held to have crashed its earlier servers. */
     CLEARED

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Streams;
 import io.refloat.coordinator.state.Assignment.Phase;
 import io.refloat.environment.ClusterInstant;
-import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Feature;
 import io.refloat.procedure.Waker;
 import java.time.Duration;
@@ -266,11 +265,6 @@ public final class ClusterState {
   /** What the procedure log, its snapshots and replay go by, and not by a process's gate. */
   public boolean allows(Feature feature) {
     return version().active().allows(feature);
-  }
-
-  /** Whether rows may be cleared, and files loaded, over edits that have been handed over. */
-  public boolean handsOverAtAnyClose() {
-    return !ClusterVersion.V10.isAfter(version().active());
   }
 
   boolean isHandedOver(UnflushedWalRef edits) {

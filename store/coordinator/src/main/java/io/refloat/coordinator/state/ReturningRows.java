@@ -1,6 +1,6 @@
 package io.refloat.coordinator.state;
 
-import io.refloat.environment.ClusterVersion;
+import io.refloat.environment.Feature;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -25,9 +25,7 @@ public record ReturningRows(ClusterState state, Snapshot snapshot) {
         return Optional.of("family '" + family.name() + "' has been dropped and added again");
       }
     }
-    if (needOwnLimits() && ClusterVersion.V9.isAfter(state.version().active())) {
-      return Optional.of("a limit has been raised, and the cluster is not yet at version 9");
-    }
+
     if (needOwnLimits() && bytesOfAllRangesWith(schema()) > MOST_BYTES) {
       return Optional.of(
           "a limit has been raised, and the cluster has no room for more ranges that return past"
@@ -106,12 +104,10 @@ public record ReturningRows(ClusterState state, Snapshot snapshot) {
     return List.copyOf(all);
   }
 
-  /** Replay asks this too, so below version 10 other rows count, as they do in older builds. */
+  /** Replay asks this too, and must get the answer that the log's writer got. */
   private Optional<FamilyDescriptor> differingBefore(FamilyDescriptor now) {
     RowKeyRange rows =
-        ClusterVersion.V10.isAfter(state.version().active())
-            ? RowKeyRange.ALL
-            : snapshot.head().range();
+        state.allows(Feature.LIMITS_BY_RANGE) ? snapshot.head().range() : RowKeyRange.ALL;
     return before(now).filter(then -> !now.forRows(rows).hasHistoryOf(then.forRows(rows)));
   }
 

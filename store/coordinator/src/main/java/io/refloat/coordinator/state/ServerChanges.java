@@ -37,7 +37,6 @@ record ServerChanges(ClusterState state) {
             joined.rack(),
             joined.address(),
             joined.token(),
-            joined.lease(),
             ServerState.Stage.JOINING));
   }
 
@@ -60,7 +59,7 @@ record ServerChanges(ClusterState state) {
             assignment.with(
                 assignment.crashes().plusOne(opening, foremost.equals(Optional.of(id))));
       }
-      state.update(shard.with(assignment.orphaned(server.lease())));
+      state.update(shard.with(assignment.orphaned()));
     }
   }
 

@@ -1,13 +1,11 @@
 package io.refloat.coordinator.state;
 
 import io.refloat.protocol.Address;
-import java.time.Duration;
 
 /**
  * One incarnation of a storage server.
  *
  * @param joinToken tells a repeated request to join from a new one
- * @param lease how long it answers reads after an append that succeeded
  */
 public record ServerState(
     IncarnationId incarnation,
@@ -15,7 +13,6 @@ public record ServerState(
     String rack,
     Address address,
     long joinToken,
-    Duration lease,
     Stage stage) {
 
   /** A server only ever goes down this list. */
@@ -31,7 +28,7 @@ public record ServerState(
   }
 
   ServerState in(Stage next) {
-    return new ServerState(incarnation, name, rack, address, joinToken, lease, next);
+    return new ServerState(incarnation, name, rack, address, joinToken, next);
   }
 
   @Override

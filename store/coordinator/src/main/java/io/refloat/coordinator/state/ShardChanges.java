@@ -64,7 +64,7 @@ record ShardChanges(ClusterState state) {
       case CLOSING -> shard.with(shard.assignment().closing());
       case CLOSED -> shard.with(shard.assignment().closed());
       case CLEARED -> shard.with(shard.assignment().with(CrashCount.NONE));
-      case LEASE_ENDED -> shard.with(shard.assignment().leaseEnded());
+      case LEASE_ENDED -> shard.with(shard.assignment());
     };
   }
 

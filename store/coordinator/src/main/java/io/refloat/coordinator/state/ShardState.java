@@ -65,19 +65,15 @@ public record ShardState(
     return assignment.crashes().inARow() > 0;
   }
 
-  /** Whether its contents are complete and no server, even a dead one, still answers for it. */
+  /** Whether its contents are complete, and no server has it. */
   public boolean isAtRest() {
-    return phase() == Phase.CLOSED && assignment.formerLease().isZero();
+    return phase() == Phase.CLOSED;
   }
 
-  /**
-   * Whether some of its edits lie, or may lie, only where a dead server has left them. Below
-   * version 10, those that were handed over count too.
-   */
+  /** Whether some of its edits lie, or may lie, only where a dead server has left them. */
   public boolean hasEditsInDeadLog(ClusterState state) {
     return phase() == Phase.RECOVERING
-        || contents.bequests().stream()
-            .anyMatch(it -> !state.handsOverAtAnyClose() || !state.isHandedOver(it));
+        || contents.bequests().stream().anyMatch(it -> !state.isHandedOver(it));
   }
 
   /** The size of the edits that earlier owners have handed over, and that each open carries. */

@@ -2,6 +2,7 @@ package io.refloat.coordinator.state;
 
 import io.refloat.environment.ClusterInstant;
 import io.refloat.environment.ClusterVersion;
+import io.refloat.environment.Feature;
 import io.refloat.protocol.admin.SnapshotOrigin;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -95,7 +96,7 @@ public record SnapshotHead(
             schema.lastFamilyId(),
             schema.granularity(),
             schema.inherited(),
-            !ClusterVersion.V10.isAfter(active)
+            active.allows(Feature.CLONES_WITH_OWN_TOKENS)
                 && (schema.hasOwnTokens() || !table.equals(schema.name())),
             schema.settings().withDisabled(false));
     if (maxAgeMicros.isEmpty() && !allVersions) {

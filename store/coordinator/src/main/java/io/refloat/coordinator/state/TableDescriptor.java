@@ -1,7 +1,6 @@
 package io.refloat.coordinator.state;
 
 import io.refloat.environment.ClusterInstant;
-import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.InheritedSteps;
 import io.refloat.protocol.table.Granularity;
 import java.util.LinkedHashMap;
@@ -126,9 +125,9 @@ public record TableDescriptor(
         settings);
   }
 
-  /** From version 10, without the returned ranges that have none of these rows. */
-  public TableDescriptor forRows(RowKeyRange range, ClusterVersion active) {
-    if (ClusterVersion.V10.isAfter(active) || range.equals(RowKeyRange.ALL)) {
+  /** Without the returned ranges that have none of these rows. */
+  public TableDescriptor forRows(RowKeyRange range) {
+    if (range.equals(RowKeyRange.ALL)) {
       return this;
     }
     List<FamilyDescriptor> fewer = families.stream().map(it -> it.forRows(range)).toList();

@@ -15,7 +15,6 @@ import io.refloat.coordinator.state.IncarnationId;
 import io.refloat.coordinator.state.RecoveryState;
 import io.refloat.coordinator.state.ServerState;
 import io.refloat.coordinator.state.TimeRecord;
-import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.TimeSteps;
 import io.refloat.environment.clock.AnchoredClock;
 import io.refloat.environment.clock.ClockLimits;
@@ -162,8 +161,7 @@ public final class Timekeeping {
     isPollDue |= servers().heard(server, hasAnchor, agrees);
     ClusterTime.Builder time = clock().time().toBuilder();
     if (time.hasSteps()) {
-      time.setInDoubt(
-          state.time().inDoubt() && !ClusterVersion.V9.isAfter(state.version().active()));
+      time.setInDoubt(state.time().inDoubt());
       servers().nameWitnesses(server, time.addAllAnchors(sharedAnchors));
       clock()
           .anchored()
@@ -339,12 +337,10 @@ public final class Timekeeping {
 
   private void record(
       Transaction<ClusterState, ClusterChange, Effect> transaction, TimeRecord time) {
-    boolean storesAnchors = !ClusterVersion.V9.isAfter(transaction.state().version().active());
+
     transaction.change(
         new ClusterChange.TimeRecorded(
-            storesAnchors
-                ? time.with(sharedAnchors.stream().map(TimeWire::decode).toList())
-                : time));
+            time.with(sharedAnchors.stream().map(TimeWire::decode).toList())));
     transaction.send(new Effect.Start(() -> clock().becameDurable(time)));
   }
 

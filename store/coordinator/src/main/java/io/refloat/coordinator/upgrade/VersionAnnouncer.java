@@ -19,18 +19,23 @@ import org.jspecify.annotations.Nullable;
  * hear it with each heartbeat, and to shared storage, which tells its own nodes.
  */
 public record VersionAnnouncer(Term term, VersionSurvey survey, ClusterVersion firstVersion) {
-  /** Comes first in a term, and returns why this build cannot lead the cluster, if so. */
+  /**
+   * Comes first in a term, and returns why this build cannot lead the cluster, if so. It raises a
+   * cluster that was stopped at an older version, so all that follows may assume the oldest that
+   * runs.
+   */
   public Optional<String> begin(Transaction<ClusterState, ClusterChange, Effect> transaction) {
     VersionRecord found = transaction.state().version();
-    ClusterVersion active = found.active().max(ClusterVersion.ROLLING_UPGRADES);
     VersionGate gate = term.network().version();
+    ClusterVersion active = found.active().max(ClusterVersion.OLDEST_RUNNING);
     if (!gate.learn(active)) {
       return Optional.of(gate.supported().mismatch("this coordinator", active));
     }
-    if (found.equals(VersionRecord.NONE)) {
-      boolean isNew = transaction.state().counters().incarnation() == 0;
+    if (active.isAfter(found.active())) {
+      boolean isNew =
+          found.equals(VersionRecord.NONE) && transaction.state().counters().incarnation() == 0;
       ClusterVersion first = isNew ? firstVersion : active;
-      // A coordinator without versions that is still running stops at this record.
+      // A coordinator of an older build that is still running stops at this record.
       transaction.change(new ClusterChange.VersionRecorded(new VersionRecord(first, true)));
     }
     ClusterVersion recorded = transaction.state().version().active();

@@ -18,7 +18,6 @@ import io.refloat.coordinator.state.TableId;
 import io.refloat.coordinator.state.TargetState;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.Limits;
-import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.LongFunction;
@@ -40,7 +39,7 @@ class PendingCommandsTest {
 
     List<List<PendingCommand>> batches = book.takeDue();
 
-    int each = StateWire.open(shard.apply(1), Duration.ZERO).getSerializedSize();
+    int each = StateWire.open(shard.apply(1)).getSerializedSize();
     assertThat(batches.stream().mapToInt(List::size).sum()).isEqualTo(SHARDS);
     assertThat(batches.stream().map(batch -> batch.size() * each))
         .allMatch(bytes -> bytes < GrpcNetwork.MAX_MESSAGE_BYTES);
@@ -71,7 +70,6 @@ class PendingCommandsTest {
             new AssignmentEpoch(id),
             0,
             0,
-            Duration.ZERO,
             CrashCount.NONE);
     return new ShardState(
         new ShardId(id), new TableId(1), range, contents, opening, new TargetState.Open(), 1);

@@ -16,7 +16,6 @@ import io.refloat.protocol.Address;
 import io.refloat.protocol.control.Splitter;
 import io.refloat.protocol.table.Granularity;
 import io.refloat.storage.FencedLog.Span;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -86,8 +85,7 @@ class WalSplitPlannerTest {
     for (int i = 1; i <= racks * perRack; i++) {
       var server = new IncarnationId(i);
       String rack = "r" + (i - 1) / perRack;
-      apply(
-          new ClusterChange.ServerJoined("s" + i, rack, new Address("s" + i, 1), i, Duration.ZERO));
+      apply(new ClusterChange.ServerJoined("s" + i, rack, new Address("s" + i, 1), i));
       apply(new ClusterChange.ServerReady(server));
       apply(new ClusterChange.ShardsAssigned(server, List.of(new ShardId(i))));
       detector.watch(server, rack);

@@ -16,7 +16,6 @@ import io.refloat.coordinator.state.SortedFileRef;
 import io.refloat.coordinator.state.TableId;
 import io.refloat.coordinator.state.TargetState;
 import io.refloat.protocol.Address;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IntSummaryStatistics;
@@ -46,7 +45,6 @@ final class PaperCluster {
               "r" + i % racks,
               new Address("s" + i, 1),
               i,
-              Duration.ZERO,
               ServerState.Stage.LIVE));
     }
   }
@@ -123,13 +121,7 @@ final class PaperCluster {
       ShardId id, TableId table, RowKeyRange range, ShardContents contents, IncarnationId server) {
     var assignment =
         new Assignment(
-            Assignment.Phase.OPEN,
-            server,
-            new AssignmentEpoch(1),
-            0,
-            0,
-            Duration.ZERO,
-            CrashCount.NONE);
+            Assignment.Phase.OPEN, server, new AssignmentEpoch(1), 0, 0, CrashCount.NONE);
     var shard = new ShardState(id, table, range, contents, assignment, new TargetState.Open(), 0);
     shards.put(id, shard);
     return shard;

@@ -3,7 +3,6 @@ package io.refloat.coordinator.detection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
-import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.SilenceFeed;
 import io.refloat.environment.SilentNodes;
 import io.refloat.environment.Timeouts;
@@ -203,7 +202,7 @@ class DomainWatchTest {
               });
           var own = new Address("a", 3);
           SimulatedNode node = start(simulation, new WatchedNode(own, "a", false));
-          node.network().version().learn(ClusterVersion.V6);
+
           List<WatchedNode> all = List.copyOf(nodes.keySet());
           try (var _ =
               new DomainWatch(own, () -> all, feed, node, firewalled(node), Timeouts.DEFAULT)) {

@@ -13,7 +13,6 @@ import io.refloat.coordinator.state.TableId;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.table.Granularity;
 import io.refloat.storage.FencedLog.Span;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +28,7 @@ class ShardPlacementTest {
   ShardPlacementTest() {
     for (int i = 1; i <= 4; i++) {
       var address = new Address("s" + i, 1);
-      apply(new ClusterChange.ServerJoined("s" + i, "r" + (i - 1) / 2, address, i, Duration.ZERO));
+      apply(new ClusterChange.ServerJoined("s" + i, "r" + (i - 1) / 2, address, i));
     }
     var keys = IntStream.range(1, 8).mapToObj(i -> new RowKey(new byte[] {(byte) i})).toList();
     apply(new ClusterChange.TableAdded("t", List.of(), keys, Granularity.MICROS));

@@ -10,7 +10,6 @@ import io.refloat.protocol.table.Granularity;
 import io.refloat.storage.FencedLog.Span;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
-import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -24,7 +23,7 @@ class ClusterStateTest {
 
   /** One table of one shard, which is open and has one file. */
   ClusterStateTest() {
-    apply(new ClusterChange.ServerJoined("s", "r", new Address("s", 1), 1, Duration.ofSeconds(1)));
+    apply(new ClusterChange.ServerJoined("s", "r", new Address("s", 1), 1));
     apply(new ClusterChange.ServerReady(SERVER));
     apply(
         new ClusterChange.TableAdded(
@@ -96,7 +95,6 @@ class ClusterStateTest {
     assertThatThrownBy(() -> apply(new ClusterChange.ShardsAssigned(SERVER, List.of(FIRST))))
         .hasMessageContaining("cannot be opened");
     apply(new ClusterChange.ServerDied(SERVER, "test", 1));
-    apply(new ClusterChange.LogBequeathed(SERVER, List.of(), List.of(1L), 2));
     assertThatThrownBy(
             () -> apply(new ClusterChange.ShardSplit(FIRST, new RowKey(new byte[] {'m'}))))
         .hasMessageContaining("may answer");
@@ -105,7 +103,7 @@ class ClusterStateTest {
   @Test
   void aDeadLogIsKeptUntilTheLastChildOfItsLastOrphanHasFlushed() {
     bequeathAndSplitAtM();
-    apply(new ClusterChange.ServerJoined("heir", "r", new Address("heir", 1), 2, Duration.ZERO));
+    apply(new ClusterChange.ServerJoined("heir", "r", new Address("heir", 1), 2));
     apply(new ClusterChange.ServerReady(HEIR));
     for (ShardId child : List.of(new ShardId(2), new ShardId(3))) {
       assertThat(state.deadLog(SERVER)).isPresent();
@@ -134,7 +132,7 @@ class ClusterStateTest {
     ClusterImage sound = state.image();
     ShardState lower = state.shard(new ShardId(2));
     ShardState upper = state.shard(new ShardId(3));
-    Assignment orphaned = upper.assignment().orphaned(Duration.ZERO);
+    Assignment orphaned = upper.assignment().orphaned();
     Assignment astray = Assignment.NEW.opening(new IncarnationId(9), upper.epoch());
 
     assertViolates("no shard after", sound, List.of(lower));

@@ -15,7 +15,6 @@ import io.refloat.protocol.table.Granularity;
 import io.refloat.storage.Locator;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -33,7 +32,7 @@ class ReplayWorkTest {
   @Test
   @KnownBug(id = "K19", failsWith = "[the bytes allocated for each entry]")
   void tenMillionReportsOfFilesAreLittleEnoughWorkForThirtySeconds() {
-    record(new ClusterChange.ServerJoined("s", "r", new Address("s", 1), 1, Duration.ZERO));
+    record(new ClusterChange.ServerJoined("s", "r", new Address("s", 1), 1));
     record(new ClusterChange.ServerReady(SERVER));
     record(new ClusterChange.TableAdded("t", List.of(), List.of(), Granularity.MICROS));
     record(new ClusterChange.ShardsAssigned(SERVER, List.of(SHARD)));

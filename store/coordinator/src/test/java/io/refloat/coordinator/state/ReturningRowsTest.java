@@ -16,12 +16,12 @@ class ReturningRowsTest {
 
   @Test
   void aLogOfVersion9IsReplayedAsThatReleaseDid() {
-    assertThat(rangesOfEachFamilyAfterTwoUndos(ClusterVersion.V9)).containsExactly(2, 1);
+    assertThat(rangesOfEachFamilyAfterTwoUndos(new ClusterVersion(9))).containsExactly(2, 1);
   }
 
   @Test
   void fromVersion10TheReturnOfOtherRowsDoesNotCount() {
-    assertThat(rangesOfEachFamilyAfterTwoUndos(ClusterVersion.V10)).containsExactly(1, 1);
+    assertThat(rangesOfEachFamilyAfterTwoUndos(new ClusterVersion(10))).containsExactly(1, 1);
   }
 
   /** Each undo crosses the raise of another family's limit, and the second crosses the first. */

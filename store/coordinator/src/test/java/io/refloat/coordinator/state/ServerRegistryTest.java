@@ -3,7 +3,6 @@ package io.refloat.coordinator.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.protocol.Address;
-import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -26,7 +25,7 @@ class ServerRegistryTest {
   }
 
   private IncarnationId join(String name) {
-    apply(new ClusterChange.ServerJoined(name, "r", new Address(name, 1), 1, Duration.ZERO));
+    apply(new ClusterChange.ServerJoined(name, "r", new Address(name, 1), 1));
     return state.servers().named(name).orElseThrow().incarnation();
   }
 

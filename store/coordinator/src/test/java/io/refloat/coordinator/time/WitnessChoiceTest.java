@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.refloat.coordinator.state.IncarnationId;
 import io.refloat.coordinator.state.ServerState;
 import io.refloat.protocol.Address;
-import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -31,7 +30,6 @@ class WitnessChoiceTest {
         rack,
         new Address(host, number),
         number,
-        Duration.ZERO,
         ServerState.Stage.LIVE);
   }
 }

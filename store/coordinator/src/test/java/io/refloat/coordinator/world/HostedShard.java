@@ -33,7 +33,7 @@ final class HostedShard {
   private final World world;
   private final StandIn server;
   private final ShardCommand opening;
-  private final long servesFrom;
+
   private final List<SortedFile> files;
   private final List<Edit> unflushed = new ArrayList<>();
   private final Set<Long> flushRequests = new HashSet<>();
@@ -49,7 +49,7 @@ final class HostedShard {
     Open open = opening.getOpen();
     table = open.getTableId();
     range = StateWire.range(open.getRange());
-    servesFrom = world.now() + open.getServeAfterMillis() * 1_000_000L;
+
     files = new ArrayList<>(open.getFilesList());
     files.removeIf(SortedFile::getCleared);
     for (Bequest bequest : open.getBequestsList()) {
@@ -88,9 +88,9 @@ final class HostedShard {
     return serving;
   }
 
-  /** Serves once its time has come, which is when it must be alone and have every edit once. */
+  /** Once it serves, it must be alone and have every edit once. */
   boolean serve() {
-    if (!serving && world.now() >= servesFrom && server.canLog()) {
+    if (!serving && server.canLog()) {
       world.expect(
           world.servers.stream().noneMatch(other -> other.mayAnswerFor(table, range)),
           "two servers answer for " + range);

@@ -126,7 +126,6 @@ public final class SimulatedServer {
             .setRack(rack)
             .setAddress(address.toString())
             .setToken(node.random().nextLong())
-            .setLeaseMillis((int) StandIn.LEASE.toMillis())
             .setAfterIncarnation(former)
             .build();
     return ask(MembershipGrpc.getJoinMethod(), () -> request).getIncarnation();

@@ -28,7 +28,6 @@ import java.util.stream.IntStream;
 
 /** One incarnation of a storage server. It answers at once, and writes whenever it is called. */
 public final class StandIn {
-  public static final Duration LEASE = Duration.ofMillis(500);
 
   public final long incarnation;
 
@@ -110,10 +109,9 @@ public final class StandIn {
     return !world.fencedAt.containsKey(log);
   }
 
-  /** Assumes the worst: that it is still running, and renewed its lease just before the fence. */
+  /** Assumes the worst: that it is still running and has not noticed anything. */
   boolean mayAnswerFor(long table, RowKeyRange range) {
-    Long fenced = world.fencedAt.get(log);
-    return (fenced == null || world.now() < fenced + LEASE.toNanos())
+    return canLog()
         && byEpoch.values().stream()
             .anyMatch(
                 it -> it.isServing() && it.table == table && it.range.clippedTo(range).isPresent());

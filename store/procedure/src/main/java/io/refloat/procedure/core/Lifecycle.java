@@ -246,7 +246,7 @@ final class Lifecycle<S, C, E> {
     }
     draft.effects.removeIf(effect -> !run.sent.add(effect));
     carryOut(run, draft);
-    if (run.countsTimeUnrecorded() && ledger.domain().mayStoreTimeInStep(ledger.state())) {
+    if (run.countsTimeUnrecorded()) {
       long counted = run.nanosInStep(agenda.in(Duration.ZERO));
       recorder.record(new Timed(run.id(), ledger.clock() - counted));
     }

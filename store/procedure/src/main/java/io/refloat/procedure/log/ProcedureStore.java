@@ -48,10 +48,7 @@ public record ProcedureStore<S, C, E>(
    * anyone may do this.
    */
   public long writeSnapshot(LogReplayer<S, C, E> replica) {
-    return write(
-        replica.position(),
-        out -> EngineSnapshotFormat.write(replica.ledger(), out),
-        domain.maySnapshotToLog(replica.ledger().state()));
+    return write(replica.position(), out -> EngineSnapshotFormat.write(replica.ledger(), out));
   }
 
   /**
@@ -65,17 +62,16 @@ public record ProcedureStore<S, C, E>(
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    boolean mayUseLog = domain.maySnapshotToLog(ledger.state());
-    return () -> write(position, copy::writeTo, mayUseLog);
+
+    return () -> write(position, copy::writeTo);
   }
 
-  private long write(
-      ProcedureLogPosition position, SnapshotForm.Content ledger, boolean mayUseLog) {
+  private long write(ProcedureLogPosition position, SnapshotForm.Content ledger) {
     try {
       return write(position, ledger, SnapshotForm.FILE);
     } catch (StorageException e) {
       // What is left of full disks is kept for the procedure log itself.
-      if (e.reason() == Reason.ALREADY_EXISTS || storage.space().isFull() || !mayUseLog) {
+      if (e.reason() == Reason.ALREADY_EXISTS || storage.space().isFull()) {
         throw e;
       }
       log.warn("Storage took no file for a snapshot, so it goes into a log: {}", e.getMessage());

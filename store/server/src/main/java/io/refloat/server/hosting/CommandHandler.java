@@ -206,7 +206,7 @@ public final class CommandHandler {
     }
     ShardAssignment assignment;
     try {
-      assignment = ControlWire.decodeOpen(command, openings::deadLog, environment.nanos());
+      assignment = ControlWire.decodeOpen(command, openings::deadLog);
     } catch (IllegalArgumentException e) {
       return failed("the command is malformed: " + e.getMessage());
     }

@@ -30,7 +30,6 @@ import io.refloat.shard.model.ReturnedRows;
 import io.refloat.shard.model.Schema;
 import io.refloat.storage.Locator;
 import io.refloat.storage.StoragePath;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -48,11 +47,10 @@ public final class ControlWire {
     return command.hasOpenUnlisted() ? command.getOpenUnlisted() : command.getOpen();
   }
 
-  static ShardAssignment decodeOpen(
-      ShardCommand command, LongFunction<FencedWal> deadLogs, long arrivedNanos) {
+  static ShardAssignment decodeOpen(ShardCommand command, LongFunction<FencedWal> deadLogs) {
     Open open = openOf(command);
     KeyRange range = decode(open.getRange());
-    Duration wait = Duration.ofMillis(Integer.toUnsignedLong(open.getServeAfterMillis()));
+
     return new ShardAssignment(
             new HostedShardId(command.getShardId()),
             open.getTableId(),
@@ -63,7 +61,6 @@ public final class ControlWire {
             open.getFilesLostThroughEpoch(),
             List.of(),
             List.of(),
-            arrivedNanos + wait.toNanos(),
             command.hasOpenUnlisted())
         .withFiles(open.getFilesList(), ControlWire::decodeFile);
   }

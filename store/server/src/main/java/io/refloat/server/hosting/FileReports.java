@@ -29,7 +29,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -57,17 +56,13 @@ public final class FileReports {
   private final RetryPatience patience;
   private final Lifetime lifetime;
   private final Signal work;
-  private final BooleanSupplier mayRepeatCommands;
+
   private final Map<Long, Queue<Report>> byEpoch = new LinkedHashMap<>(); // guarded by this
   private final Queue<Recorded> recent = new ConcurrentLinkedQueue<>();
 
   public FileReports(
-      long incarnation,
-      ActiveCoordinator coordinator,
-      RetryPatience patience,
-      Lifetime lifetime,
-      BooleanSupplier mayRepeatCommands) {
-    this.mayRepeatCommands = mayRepeatCommands;
+      long incarnation, ActiveCoordinator coordinator, RetryPatience patience, Lifetime lifetime) {
+
     this.patience = patience;
     this.incarnation = incarnation;
     this.coordinator = coordinator;
@@ -111,9 +106,7 @@ public final class FileReports {
 
   /** Keeps opens that a generation has ordered, for its successor. Never blocks. */
   void opened(List<ShardCommand> opens, long generation) {
-    if (mayRepeatCommands.getAsBoolean()) {
-      keep(new Repeat.Call<>(timeout -> record(requestOf(opens), timeout)), List.of(), generation);
-    }
+    keep(new Repeat.Call<>(timeout -> record(requestOf(opens), timeout)), List.of(), generation);
   }
 
   private static RecordFilesRequest.Builder requestOf(List<ShardCommand> opens) {
@@ -134,12 +127,8 @@ public final class FileReports {
    * The same for a close, once all of its epoch's edits are recorded, or dropped with its table.
    */
   void closed(ShardCommand close, long generation) {
-    if (mayRepeatCommands.getAsBoolean()) {
-      var closed =
-          ClosedEpoch.newBuilder().setShardId(close.getShardId()).setEpoch(close.getEpoch());
-      keep(
-          new Repeat.Close(closed.build(), close.getClose().getWithTable()), List.of(), generation);
-    }
+    var closed = ClosedEpoch.newBuilder().setShardId(close.getShardId()).setEpoch(close.getEpoch());
+    keep(new Repeat.Close(closed.build(), close.getClose().getWithTable()), List.of(), generation);
   }
 
   /** Whether that generation has yet to hear again what an earlier one recorded of the epoch. */

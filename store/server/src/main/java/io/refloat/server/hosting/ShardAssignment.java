@@ -12,7 +12,6 @@ import java.util.function.Predicate;
 /**
  * A shard as the coordinator gave it to this server.
  *
- * @param serveFromNanos until then, the last owner's read lease may still run
  * @param isUnlisted the command left its files out, which must be asked for
  */
 record ShardAssignment(
@@ -25,7 +24,6 @@ record ShardAssignment(
     long filesLostThroughEpoch,
     List<FileRef> givenUp,
     List<FileRef> cleared,
-    long serveFromNanos,
     boolean isUnlisted) {
   ShardAssignment withFiles(List<SortedFile> all, Function<SortedFile, FileRef> decode) {
     Function<Predicate<SortedFile>, List<FileRef>> those =
@@ -40,7 +38,6 @@ record ShardAssignment(
         filesLostThroughEpoch,
         those.apply(it -> it.getGivenUp() && !it.getCleared()),
         those.apply(it -> !it.getGivenUp() && it.getCleared()),
-        serveFromNanos,
         isUnlisted);
   }
 
@@ -56,7 +53,6 @@ record ShardAssignment(
         filesLostThroughEpoch,
         List.of(),
         List.of(),
-        serveFromNanos,
         isUnlisted);
   }
 

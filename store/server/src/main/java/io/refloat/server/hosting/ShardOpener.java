@@ -255,11 +255,6 @@ public final class ShardOpener {
     counters.recoveryBytes().add(BRIEF_REPLAY_BYTES); // even an empty shard is some work
     counters.editsReplayed().add(shard.ledger().replayEdits());
     inheritances.forEach(each -> counters.runsInherited().add(each.runs().size()));
-    long wait = shard.assignment().serveFromNanos() - environment.nanos();
-    if (wait > 0) {
-      environment.after(Duration.ofNanos(wait), shard::serve);
-    } else {
-      shard.serve();
-    }
+    shard.serve();
   }
 }

@@ -1,9 +1,7 @@
 package io.refloat.server.hosting;
 
 import io.refloat.environment.ClusterInstant;
-import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Timeouts;
-import io.refloat.environment.VersionGate;
 import io.refloat.environment.clock.TimeMark;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.storage.SharedStorage;
@@ -48,15 +46,10 @@ public final class TimeMarks {
 
   /** It runs until the incarnation ends. The coordinator's sweep removes the last mark. */
   public static void start(
-      HostedShards shards,
-      HostingContext host,
-      SharedStorage storage,
-      Timeouts timeouts,
-      VersionGate version) {
+      HostedShards shards, HostingContext host, SharedStorage storage, Timeouts timeouts) {
     var marks = new TimeMarks(shards, host, storage, timeouts);
     host.lifetime().start("mark-time", marks::run);
-    host.log()
-        .markWith(() -> version.allows(ClusterVersion.V10) ? marks.forLog() : Optional.empty());
+    host.log().markWith(marks::forLog);
   }
 
   private void run() throws InterruptedException {

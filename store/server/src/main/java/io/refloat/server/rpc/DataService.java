@@ -4,7 +4,6 @@ import static io.refloat.server.scheduling.RequestScheduler.NO_TABLE;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.Message;
-import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
 import io.refloat.environment.VersionGate;
 import io.refloat.protocol.Callers;
@@ -220,14 +219,12 @@ public final class DataService {
 
   /** No answer rests on an edit past this end, so its client can tell if a fence falls short. */
   private Progress.Builder withReceipt(Progress.Builder progress, Desk desk) {
-    return version.allows(ClusterVersion.V8)
-        ? progress.setIncarnation(desk.incarnation()).setLogEnd(desk.log().editsEnd())
-        : progress;
+    return progress.setIncarnation(desk.incarnation()).setLogEnd(desk.log().editsEnd());
   }
 
   private Progress.Builder loadOf(long table) {
     return Progress.newBuilder()
-        .setClusterVersion(version.allows(ClusterVersion.V7) ? version.activeAtLeast().number() : 0)
+        .setClusterVersion(version.activeAtLeast().number())
         .setIsAlone(time.isAlone())
         .setCreditBytes(scheduler.credit(table))
         .setShortOfProcessors(scheduler.isShortOfProcessors(table));

@@ -2,9 +2,7 @@ package io.refloat.server.rpc;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
-import io.refloat.environment.VersionGate;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.data.Get;
 import io.refloat.protocol.data.Got;
@@ -51,21 +49,18 @@ public final class ReadHandler {
 
   private final HostedShards shards;
   private final FenceCheck fenceCheck;
-  private final VersionGate version;
+
   private final PositionSeal positions;
 
-  public ReadHandler(
-      HostedShards shards, FenceCheck fenceCheck, VersionGate version, Environment environment) {
+  public ReadHandler(HostedShards shards, FenceCheck fenceCheck, Environment environment) {
     positions = new PositionSeal(environment);
-    this.version = version;
+
     this.shards = shards;
     this.fenceCheck = fenceCheck;
   }
 
   RowOperations<Got, ReadReply> of(ReadRequest request) {
-    return new Gets(
-        request.getGetsList(),
-        new FamilyNews(request.getLearnsFamilies() && version.allows(ClusterVersion.V9)));
+    return new Gets(request.getGetsList(), new FamilyNews(request.getLearnsFamilies()));
   }
 
   RowOperations<ScanReply, ScanReply> of(ScanRequest request) {
@@ -150,15 +145,10 @@ public final class ReadHandler {
           var families =
               FamilyCheck.of(here.hosted(), request.hasFamilySet(), request.getFamilySet());
           ScanReply page =
-              ReplyWire.page(
-                  here.shard().scan(scan, scope),
-                  request.getAcceptsPackedRows(),
-                  version.allows(ClusterVersion.V9));
+              ReplyWire.page(here.shard().scan(scan, scope), request.getAcceptsPackedRows());
           checkFits(page.getSerializedSize());
           var reply = positions.seal(page).toBuilder().setFamilySet(families.pinned().token());
-          if (request.hasFamilySet()
-              && request.getFamilySet() == 0
-              && version.allows(ClusterVersion.V9)) {
+          if (request.hasFamilySet() && request.getFamilySet() == 0) {
             reply.setFamilies(FamilyNews.of(schema));
           }
           yield families.fails(scan.selection(), request.getDroppedFamilies())

@@ -62,8 +62,7 @@ final class ReplyWire {
     return encoded.build();
   }
 
-  /** {@code counted}: whether every server takes a position with counts of versions. */
-  static ScanReply page(Page page, boolean packed, boolean counted) {
+  static ScanReply page(Page page, boolean packed) {
     var reply = ScanReply.newBuilder();
     if (packed) {
       reply.setPackedRows(pack(page.rows())).setPackedCount(page.rows().size());
@@ -91,12 +90,10 @@ final class ReplyWire {
             .setTimestampMicros(cut.timestamp())
             .setNoneReturned(cut.versions().noneReturned());
       }
-      if (counted) {
-        reply
-            .getCutBuilder()
-            .addAllKeptVersions(cut.versions().kept())
-            .setSelectedVersions(cut.versions().selected());
-      }
+      reply
+          .getCutBuilder()
+          .addAllKeptVersions(cut.versions().kept())
+          .setSelectedVersions(cut.versions().selected());
     }
     return reply.setRowChanged(page.rowChanged()).build();
   }

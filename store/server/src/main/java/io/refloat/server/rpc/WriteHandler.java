@@ -3,7 +3,6 @@ package io.refloat.server.rpc;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
-import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.VersionGate;
 import io.refloat.protocol.Callers;
 import io.refloat.protocol.LingerPolicy;
@@ -69,9 +68,8 @@ public final class WriteHandler {
 
   WriteReply refuseAsHeldUp(WriteRequest request) {
     var reply = refuse(request, RequestRefusals.HELD_UP).toBuilder().setNow(transit.now());
-    if (version.allows(ClusterVersion.V10)) { // this is the first that an idle gateway hears
-      reply.getProgressBuilder().setClusterVersion(version.activeAtLeast().number());
-    }
+    // This is the first that an idle gateway hears
+    reply.getProgressBuilder().setClusterVersion(version.activeAtLeast().number());
     return reply.build();
   }
 
@@ -200,7 +198,7 @@ public final class WriteHandler {
     private final long arrivedNanos = host.lifetime().environment().nanos();
 
     ChangeBatch(WriteRequest request) {
-      news = new FamilyNews(request.getLearnsFamilies() && version.allows(ClusterVersion.V9));
+      news = new FamilyNews(request.getLearnsFamilies());
       this.request = request;
     }
 

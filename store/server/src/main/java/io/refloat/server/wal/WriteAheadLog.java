@@ -20,7 +20,6 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +55,7 @@ public final class WriteAheadLog {
   private static final int SLOW_APPENDS_PER_PROBE = 16;
 
   private final LogWriter writer;
-  private final BooleanSupplier mayCompress;
+
   private final LogEntryCodec codec = new LogEntryCodec();
   private final GroupCommitTimer beat;
   private final Duration probeEvery;
@@ -87,13 +86,12 @@ public final class WriteAheadLog {
   /** An idle server appends {@code probeEvery} too, or nobody would learn that it cannot. */
   public WriteAheadLog(
       LogWriter writer,
-      BooleanSupplier mayCompress,
       GroupCommitTimer beat,
       Duration probeEvery,
       Executor afterTurn,
       Lifetime lifetime) {
     this.writer = writer;
-    this.mayCompress = mayCompress;
+
     this.beat = beat;
     this.probeEvery = probeEvery;
     this.lifetime = lifetime;
@@ -311,7 +309,7 @@ public final class WriteAheadLog {
   }
 
   private CompletableFuture<Long> append(byte[] edits) {
-    byte[] entry = mayCompress.getAsBoolean() ? codec.compress(edits) : edits;
+    byte[] entry = codec.compress(edits);
     TimeMark mark = marks.get().orElse(null);
     return mark == null
         ? writer.append(entry, edits.length)

@@ -16,7 +16,7 @@ final class BlockPacker {
   private boolean usesZstd;
 
   BlockPacker(FileLayout layout) {
-    triesZstd = layout.compacted() && !layout.isOfVersion5();
+    triesZstd = layout.compacted();
   }
 
   ByteBuffer pack(ByteReader block) {

@@ -81,7 +81,7 @@ final class CellBlockBuilder {
   }
 
   CellBounds bounds() {
-    return layout.isOfVersion5() ? CellBounds.UNKNOWN : bounds;
+    return bounds;
   }
 
   /**
@@ -119,8 +119,7 @@ final class CellBlockBuilder {
 
   private boolean suitsColumns() {
     long count = cells.cells();
-    return !layout.isOfVersion5()
-        && !hasChunks
+    return !hasChunks
         && count <= ColumnBlockBuilder.MOST_CELLS
         && count >= (long) FEWEST_CELLS_PER_SERIES * series
         && valueBytes <= MOST_VALUE_BYTES * count

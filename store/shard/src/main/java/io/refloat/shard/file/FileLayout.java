@@ -1,8 +1,5 @@
 package io.refloat.shard.file;
 
-import io.refloat.environment.ClusterVersion;
-import java.util.function.Predicate;
-
 /**
  * The sizes by which a sorted file is written. A reader needs none of them.
  *
@@ -11,11 +8,9 @@ import java.util.function.Predicate;
  *
  * @param blockBytes of a block of cells, before compression
  * @param compacted it is made of other files, and so will last
- * @param format as the footer gives it
  * @param division blocks of cells are so many times smaller, and a section has as many times more
  */
-public record FileLayout(
-    int blockBytes, boolean large, boolean compacted, int format, int division) {
+public record FileLayout(int blockBytes, boolean large, boolean compacted, int division) {
   private static final int DIVISION_IN_A_RUN = 4;
   private static final int LARGE_FILE_BLOCKS = 1 << 10;
   private static final int MOST_BITS_PER_ROW = 10;
@@ -24,39 +19,23 @@ public record FileLayout(
   /** Between those two, a large file's filter takes this part of what it filters. */
   private static final int BYTES_PER_FILTER_BYTE = 256;
 
-  /** In the newest format. */
   public FileLayout(int blockBytes, boolean large) {
-    this(blockBytes, large, large, Footer.FORMAT, 1);
-  }
-
-  /** In the newest format that every node can read. */
-  public FileLayout allowedBy(Predicate<ClusterVersion> version) {
-    return version.test(ClusterVersion.V6)
-        ? this
-        : new FileLayout(blockBytes, large, compacted, Footer.FORMAT_OF_VERSION_5, division);
+    this(blockBytes, large, large, 1);
   }
 
   /** A shard has some ten runs, and an heir's first scan fetches a block of every one. */
   public FileLayout forARun() {
-    return new FileLayout(blockBytes, large, compacted, format, DIVISION_IN_A_RUN);
+    return new FileLayout(blockBytes, large, compacted, DIVISION_IN_A_RUN);
   }
 
   int cellBlockBytes() {
     return Math.ceilDiv(blockBytes, division);
   }
 
-  boolean isOfVersion5() {
-    return format == Footer.FORMAT_OF_VERSION_5;
-  }
-
   /** For a file that is made of so many stored bytes. */
   public static FileLayout of(int blockBytes, long inputBytes) {
     return new FileLayout(
-        blockBytes,
-        inputBytes >= (long) LARGE_FILE_BLOCKS * blockBytes,
-        inputBytes > 0,
-        Footer.FORMAT,
-        1);
+        blockBytes, inputBytes >= (long) LARGE_FILE_BLOCKS * blockBytes, inputBytes > 0, 1);
   }
 
   /** For what comes from memory. */

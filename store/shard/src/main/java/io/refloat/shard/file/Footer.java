@@ -25,7 +25,7 @@ record Footer(
   private static final int CHECKED_BYTES = 80;
 
   /** Format 1 had no chunks and two levels of index. It is read as any other. */
-  static final int FORMAT_OF_VERSION_5 = 2;
+  static final int WITHOUT_SUMMARY = 2;
 
   /** Adds the summary, bounds in the index, and other forms of blocks. */
   static final int FORMAT = 3;
@@ -35,7 +35,7 @@ record Footer(
 
   /** It fills the space between the history and the footer. */
   boolean hasSummary() {
-    return format > FORMAT_OF_VERSION_5;
+    return format > WITHOUT_SUMMARY;
   }
 
   byte[] encode() {
@@ -89,6 +89,6 @@ record Footer(
   /** It covers the format too, except for the first two, which are read alike. */
   private static int checksum(byte[] bytes, int from, int format) {
     return ByteReader.checksum(bytes, from, from + CHECKED_BYTES)
-        + (format > FORMAT_OF_VERSION_5 ? format : 0);
+        + (format > WITHOUT_SUMMARY ? format : 0);
   }
 }

@@ -85,11 +85,9 @@ public final class SortedFileWriter {
             newest,
             checkpoint.asOf(),
             checkpoint.pickedTimestamp(),
-            layout.format());
-    if (footer.hasSummary()) {
-      summaryBlock = summary.finish().encode();
-      var _ = write(summaryBlock);
-    }
+            Footer.FORMAT);
+    summaryBlock = summary.finish().encode();
+    var _ = write(summaryBlock);
     file.accept(ByteBuffer.wrap(footer.encode()));
     return length + Footer.BYTES;
   }

@@ -68,10 +68,7 @@ final class OperationStream {
     try {
       id = crew.persist(() -> submit(request, inDoubt));
     } catch (RefloatException e) {
-      // Below version 6 the client asks for that, and the request has done nothing.
-      if (String.valueOf(e.getMessage()).contains("purging()")) {
-        return runOne(chosen.purging(), random);
-      }
+
       if (e.code() == RefloatException.Code.INTERNAL) {
         ledger.reportIfInexcusable(e);
       }

@@ -25,9 +25,8 @@ final class ClockFaults {
     random = new SplittableRandom(~seed);
   }
 
-  /** Strikes only in the runs that have no lease, as shipped. */
   static void start(SimulatedStore store, Knobs knobs, long seed, Duration length) {
-    if (knobs.lease().isZero()) {
+    if (knobs.clocksFail()) {
       var faults = new ClockFaults(store, seed);
       faults.driver.start("clock-faults", () -> faults.strikeFor(length));
     }

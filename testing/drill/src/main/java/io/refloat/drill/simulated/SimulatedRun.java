@@ -244,7 +244,7 @@ public final class SimulatedRun {
     }
     long from = load.now();
     var mischief = new Mischief(store, knobs, new Temptation(load, driver));
-    ServerLocation owner = knobs.lease().isZero() ? load.shards().getFirst().server() : null;
+    ServerLocation owner = knobs.clocksFail() ? load.shards().getFirst().server() : null;
     if (owner != null) {
       mischief.suspendBeforeAnAnswer(owner.getName());
     }

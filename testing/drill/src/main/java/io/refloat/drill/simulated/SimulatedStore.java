@@ -183,8 +183,7 @@ final class SimulatedStore {
             .withTimeouts(knobs.timeouts())
             .withHeap(heapBytes)
             .withFlush(knobs.flush())
-            .withAhead(knobs.ahead())
-            .withLease(knobs.lease());
+            .withAhead(knobs.ahead());
     return StorageServer.start(settings, node, wiretap.on(node), storage);
   }
 

@@ -41,7 +41,7 @@ record SimulatedUpgrade(SimulatedStore store, Admin admin) {
   /** Those that may write and send what {@link #NEXT} brings. */
   List<Member<?>> allowingNext() {
     return store.all().stream()
-        .filter(it -> it.process().network().version().allows(NEXT))
+        .filter(it -> it.process().network().version().activeAtLeast().equals(NEXT))
         .toList();
   }
 

@@ -25,7 +25,6 @@ import io.refloat.protocol.control.RecordManifestRequest;
 import io.refloat.protocol.probes.ProbePort;
 import io.refloat.protocol.silence.SilenceGrpc;
 import io.refloat.protocol.silence.SilenceReportReply;
-import io.refloat.server.ServerSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -116,7 +115,6 @@ public final class StandIn implements AutoCloseable {
             .setRack(rack)
             .setAddress(listener.address().toString())
             .setToken(environment.random().nextLong())
-            .setLeaseMillis((int) ServerSettings.DEFAULT_LEASE.toMillis())
             .build();
     return ask(MembershipGrpc.getJoinMethod(), request)
         .thenAccept(

@@ -13,11 +13,9 @@ import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.RowChange;
 import io.refloat.client.Table;
-import io.refloat.environment.ClusterVersion;
 import io.refloat.knownbug.KnownBug;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.storage.memory.Faults;
-import io.refloat.storage.memory.MemoryStorage;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -199,24 +197,6 @@ class AttendedOperationsTest {
           cluster.sleep(ofSeconds(20));
 
           assertThat(table.get("row")).isPresent();
-        });
-  }
-
-  /** An older build would take the stored mark for that of an urgent operation. */
-  @Test
-  void noneIsAttendedBeforeVersion10() {
-    PlainCluster.run(
-        cluster -> {
-          cluster.liveServers().forEach(cluster::kill);
-          cluster.kill(PlainCluster.COORDINATOR.host());
-          cluster.startCoordinator(
-              new MemoryStorage(cluster.simulation.node("other-storage")),
-              it -> it.withFirstVersion(ClusterVersion.V9));
-          var proxy = new Proxy(cluster);
-
-          proxy.truncateWithin(Duration.ofMinutes(10));
-
-          assertThat(proxy.failure.get()).hasMessageContaining("cluster version 10");
         });
   }
 

@@ -9,9 +9,9 @@ import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.RowChange;
 import io.refloat.environment.ClusterVersion;
-import io.refloat.knownbug.KnownBug;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.storage.memory.MemoryStorage;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -19,13 +19,12 @@ import org.junit.jupiter.api.Test;
 class ClonedTokensTest {
   @Test
   void aCloneTakesAWriteWhoseTokenOnlyItsSourceHasSeen() {
-    assertACloneTakesTheWrite(ClusterVersion.V10);
+    assertACloneTakesTheWrite(ClusterVersion.NEWEST);
   }
 
   @Test
-  @KnownBug(id = "CN14", failsWith = "[the clone's value]")
-  void soDoesOneThatIsMadeAtVersion9() {
-    assertACloneTakesTheWrite(ClusterVersion.V9);
+  void soDoesOneOfAClusterThatWasStoppedAtVersion9() {
+    assertACloneTakesTheWrite(new ClusterVersion(9));
   }
 
   private static void assertACloneTakesTheWrite(ClusterVersion version) {
@@ -35,6 +34,8 @@ class ClonedTokensTest {
           client
               .admin()
               .run(OperationRequest.createTable("t", List.of(Family.named("f")), List.of()));
+          assertThat(client.admin().status().getClusterVersion())
+              .isEqualTo(version.max(ClusterVersion.OLDEST_RUNNING).number());
           client.table("t").write(put("old"));
           client.admin().run(OperationRequest.createSnapshot("t", "s"));
           client.admin().run(OperationRequest.cloneTable("s", "clone"));
@@ -47,11 +48,15 @@ class ClonedTokensTest {
         });
   }
 
-  private static RefloatClient startAnewAt(ClusterVersion version, PlainCluster cluster) {
+  private static RefloatClient startAnewAt(ClusterVersion version, PlainCluster cluster)
+      throws InterruptedException {
     cluster.liveServers().forEach(cluster::kill);
     cluster.kill(PlainCluster.COORDINATOR.host());
     var storage = new MemoryStorage(cluster.simulation.node("other-storage"));
     cluster.startCoordinator(storage, it -> it.withFirstVersion(version));
+    cluster.simulation.driver().sleep(Duration.ofSeconds(5));
+    cluster.kill(PlainCluster.COORDINATOR.host());
+    cluster.startCoordinator(storage, it -> it);
     cluster.startServer("other-server", storage);
     SimulatedNode node = cluster.simulation.node("gateway");
     return RefloatClient.connect(

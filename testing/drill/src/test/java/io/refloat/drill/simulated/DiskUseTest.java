@@ -9,7 +9,6 @@ import io.refloat.client.RefloatClient;
 import io.refloat.client.RowChange;
 import io.refloat.environment.Timeouts;
 import io.refloat.protocol.StorageLayout;
-import io.refloat.server.ServerSettings;
 import io.refloat.server.checkpoint.CheckpointPolicy;
 import io.refloat.server.maintenance.FlushThresholds;
 import io.refloat.simulation.Simulation;
@@ -30,7 +29,7 @@ class DiskUseTest {
           1,
           50,
           1,
-          ServerSettings.DEFAULT_LEASE,
+          true,
           new FlushThresholds(64 << 20, LOG_BYTES, LOG_BYTES, Duration.ofHours(1)),
           250_000,
           Duration.ofMillis(1),

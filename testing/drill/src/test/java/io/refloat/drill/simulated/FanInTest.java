@@ -13,7 +13,6 @@ import io.refloat.protocol.Routes;
 import io.refloat.protocol.control.HostingGrpc;
 import io.refloat.protocol.control.InspectRequest;
 import io.refloat.protocol.data.WriteRequest;
-import io.refloat.server.ServerSettings;
 import io.refloat.server.checkpoint.CheckpointPolicy;
 import io.refloat.server.maintenance.FlushThresholds;
 import io.refloat.simulation.SimulatedNode;
@@ -39,7 +38,7 @@ class FanInTest {
           1,
           4 * SERVERS,
           WRITES_PER_SECOND,
-          ServerSettings.DEFAULT_LEASE,
+          true,
           Duration.ofSeconds(2),
           FlushThresholds.forHeap(256 << 20),
           250_000,

@@ -10,20 +10,16 @@ import io.refloat.protocol.VersionMismatchException;
 import io.refloat.simulation.SimulatedNode;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.Test;
 
 /** The active coordinator keeps its log going, as on HDFS, and turns a standby's calls away. */
 class ForgottenCoordinatorTest {
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aStandbyTakesOverOnlyFromABuildWithoutVersions(boolean withoutVersions) {
+  @Test
+  void aStandbyOfAnotherBuildLeavesARunningClusterAlone() {
     PlainCluster.run(
         cluster -> {
           VersionMismatchException refusal =
-              withoutVersions
-                  ? VersionMismatchException.ofBuildWithoutVersions(PlainCluster.COORDINATOR)
-                  : new VersionMismatchException(PlainCluster.COORDINATOR, "you are too old");
+              new VersionMismatchException(PlainCluster.COORDINATOR, "you are too new");
           SimulatedNode node = cluster.simulation.node("standby");
           var network =
               new ForwardingNetwork(node.network()) {
@@ -42,8 +38,7 @@ class ForgottenCoordinatorTest {
               () -> Coordinator.start(settings, node, network, cluster.storage.connect(node)));
           cluster.sleep(Duration.ofSeconds(5));
 
-          assertThat(node.metrics().value("refloat_coordinator_active"))
-              .isEqualTo(withoutVersions ? 1 : 0);
+          assertThat(node.metrics().value("refloat_coordinator_active")).isZero();
         });
   }
 }

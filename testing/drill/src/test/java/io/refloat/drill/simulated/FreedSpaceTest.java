@@ -1,7 +1,6 @@
 package io.refloat.drill.simulated;
 
 import static com.google.protobuf.ByteString.copyFromUtf8;
-import static io.refloat.client.OperationRequest.createTable;
 import static io.refloat.client.OperationRequest.deletePrefix;
 import static io.refloat.client.OperationRequest.evenHexSplits;
 import static io.refloat.client.OperationRequest.flushTable;
@@ -9,16 +8,12 @@ import static io.refloat.client.OperationRequest.truncateTable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.refloat.client.Admin;
-import io.refloat.client.Family;
 import io.refloat.client.RowChange;
 import io.refloat.client.Table;
-import io.refloat.environment.ClusterVersion;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.simulation.Simulation;
 import io.refloat.storage.SharedStorage;
 import java.time.Duration;
-import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -66,25 +61,6 @@ class FreedSpaceTest {
           IntStream.range(0, 20).forEach(i -> table.write(RowChange.of("large" + i).deleteRow()));
           cluster.client.admin().run(flushTable("t"));
           assertFreed(cluster.simulation, cluster.storage);
-        });
-  }
-
-  @Test
-  void soDoesDeletingRowsThatWereFlushedBeforeAnUpgradeFromVersion5() {
-    ShippedStore.run(
-        SimulatedStore.HEAP_BYTES,
-        ClusterVersion.ROLLING_UPGRADES,
-        (store, client) -> {
-          Admin admin = client.admin();
-          Table table = client.table("t");
-          admin.run(createTable("t", List.of(Family.named("f")), List.of()));
-          IntStream.range(0, 100).forEach(i -> table.write(noise("row" + i, 100_000)));
-          admin.run(flushTable("t"));
-          admin.finalizeUpgrade();
-
-          IntStream.range(0, 100).forEach(i -> table.write(RowChange.of("row" + i).deleteRow()));
-          admin.run(flushTable("t"));
-          assertFreed(store.simulation, store.storage);
         });
   }
 

@@ -55,7 +55,7 @@ class NoCoordinatorTest {
           1,
           1,
           0,
-          Duration.ZERO,
+          true,
           new FlushThresholds(16 << 20, LOG_BYTES, 8_000, Duration.ofHours(1)),
           250_000,
           Duration.ofMillis(3),

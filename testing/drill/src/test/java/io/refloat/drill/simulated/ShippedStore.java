@@ -36,7 +36,7 @@ final class ShippedStore {
             1,
             0,
             0,
-            server.lease(),
+            true,
             server.flush(),
             coordinator.snapshotEvery(),
             Duration.ofMillis(1),

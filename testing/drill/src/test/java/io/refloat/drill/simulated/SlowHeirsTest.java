@@ -12,7 +12,6 @@ import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.ShardState;
 import io.refloat.drill.load.Load;
 import io.refloat.drill.load.LoadPlan;
-import io.refloat.server.ServerSettings;
 import io.refloat.server.checkpoint.CheckpointPolicy;
 import io.refloat.server.maintenance.FlushThresholds;
 import io.refloat.simulation.SimulatedNode;
@@ -43,7 +42,7 @@ class SlowHeirsTest {
           1,
           SHARDS,
           20,
-          ServerSettings.DEFAULT_LEASE,
+          true,
           ofSeconds(2),
           new FlushThresholds(64 << 20, 8 << 20, 1 << 20, ofSeconds(20)),
           250_000,

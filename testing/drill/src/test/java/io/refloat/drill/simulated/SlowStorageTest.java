@@ -9,7 +9,6 @@ import io.refloat.drill.history.Latencies;
 import io.refloat.drill.load.Load;
 import io.refloat.drill.load.LoadPlan;
 import io.refloat.drill.load.LoadReport;
-import io.refloat.server.ServerSettings;
 import io.refloat.server.checkpoint.CheckpointPolicy;
 import io.refloat.server.maintenance.FlushThresholds;
 import io.refloat.simulation.SimulatedNode;
@@ -38,7 +37,7 @@ class SlowStorageTest {
           1,
           SHARDS,
           WRITES_PER_SECOND,
-          ServerSettings.DEFAULT_LEASE,
+          true,
           ofSeconds(2),
           new FlushThresholds((256 << 20) * 3L / 10, 8 << 20, 1 << 20, ofSeconds(4)),
           250_000,

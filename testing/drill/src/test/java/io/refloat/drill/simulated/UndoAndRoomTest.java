@@ -3,20 +3,13 @@ package io.refloat.drill.simulated;
 import static io.refloat.client.OperationRequest.createSnapshot;
 import static io.refloat.client.OperationRequest.dropTable;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import io.refloat.client.Admin;
-import io.refloat.client.ClientOptions;
-import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
-import io.refloat.client.RefloatClient;
 import io.refloat.client.RowChange;
 import io.refloat.client.Table;
-import io.refloat.environment.ClusterVersion;
 import io.refloat.knownbug.KnownBug;
-import io.refloat.storage.memory.MemoryStorage;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -373,48 +366,6 @@ class UndoAndRoomTest extends SnapshotTestCase {
           fillDisksFor(it, Duration.ofSeconds(40));
 
           assertThat(it.admin().undoOf(id)).isPresent();
-        });
-  }
-
-  @Test
-  void aProgramsDropIsNotFinalUnaskedAtVersion5() {
-    PlainCluster.run(
-        cluster -> {
-          var storage = new MemoryStorage(cluster.simulation.node("other-storage"));
-          cluster.liveServers().forEach(cluster::kill);
-          cluster.kill(PlainCluster.COORDINATOR.host());
-          cluster.startCoordinator(storage, it -> it.withFirstVersion(new ClusterVersion(5)));
-          cluster.startServer("server-1", storage);
-          var driver = cluster.simulation.driver();
-          var admin =
-              RefloatClient.connect(
-                      List.of(PlainCluster.COORDINATOR),
-                      ClientOptions.DEFAULT,
-                      driver.network(),
-                      driver)
-                  .admin();
-          admin.run(OperationRequest.createTable("t", List.of(Family.named("f")), List.of()));
-          var _ = catchThrowable(() -> admin.run(dropTable("t")));
-
-          assertThat(admin.tables().size() + admin.snapshots().size())
-              .as("the table or its undo")
-              .isOne();
-          var addition =
-              OperationRequest.alterTable("t", List.of(Family.named("g")), List.of())
-                  .withToken("add");
-          long added = admin.run(addition).getId();
-          var dropOfFamily = OperationRequest.alterTable("t", List.of(), List.of("f"));
-          assertThatThrownBy(() -> admin.run(dropOfFamily)).hasMessageContaining("purging()");
-          assertThat(admin.table("t").families()).hasSize(2);
-          admin.run(dropOfFamily.purging());
-          var purge = dropTable("t").purging().withToken("purge");
-          long purged = admin.run(purge).getId();
-          assertThat(admin.tables()).isEmpty();
-
-          admin.finalizeUpgrade();
-
-          assertThat(admin.submit(addition)).as("a retry").isEqualTo(added);
-          assertThat(admin.submit(purge)).as("a retry").isEqualTo(purged);
         });
   }
 

@@ -7,20 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.refloat.client.Admin;
-import io.refloat.client.OperationRequest;
 import io.refloat.coordinator.Coordinator;
 import io.refloat.coordinator.CoordinatorSettings;
-import io.refloat.coordinator.balancing.BalancerSettings;
 import io.refloat.coordinator.format.ClusterDomain;
 import io.refloat.coordinator.operations.FinalizeUpgrade;
 import io.refloat.coordinator.state.ClusterState;
-import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.VersionRange;
 import io.refloat.protocol.Address;
-import io.refloat.protocol.admin.AdminGrpc;
-import io.refloat.protocol.admin.DropTable;
 import io.refloat.protocol.admin.ServerStatus;
-import io.refloat.protocol.admin.SubmitRequest;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
 import java.nio.ByteBuffer;
@@ -98,52 +92,6 @@ class UpgradeTest {
   @Test
   void nodesOfABuildThatHasDroppedTheActiveVersionStayOut() {
     simulate(cluster -> cluster.assertKeptOut(ONLY_NEXT, "too new"));
-  }
-
-  @Test
-  void nothingOfSnapshotsIsRecordedBeforeVersionSix() {
-    Simulation.run(
-        1,
-        simulation -> {
-          var store =
-              new SimulatedStore(
-                  simulation,
-                  Knobs.draw(simulation.random()),
-                  SimulatedStore.HEAP_BYTES,
-                  BalancerSettings.DEFAULT,
-                  ClusterVersion.ROLLING_UPGRADES);
-          simulation.driver().sleep(SETTLED);
-          Admin admin = store.connect(SETTLED).admin();
-          var create = OperationRequest.createTable("t", List.of(), List.of());
-          admin.run(create);
-          assertThatThrownBy(() -> admin.run(OperationRequest.createSnapshot("t", "s")))
-              .hasMessageContaining("needs cluster version 6");
-          assertThat(admin.operations(false)).hasSize(1);
-          dropAsAClientOfVersionFive(store, "t");
-          simulation.await("it is dropped", SETTLED, () -> admin.operations(true).isEmpty());
-          assertThat(admin.tables()).isEmpty();
-          assertThat(admin.snapshots()).isEmpty();
-
-          admin.finalizeUpgrade();
-          admin.run(create);
-          admin.run(OperationRequest.dropTable("t"));
-          assertThat(admin.snapshots()).hasSize(1);
-        });
-  }
-
-  /** It cannot ask for a purge. Only the active coordinator takes the call. */
-  private static void dropAsAClientOfVersionFive(SimulatedStore store, String table) {
-    var drop =
-        SubmitRequest.newBuilder()
-            .setToken("drop")
-            .setTable(table)
-            .setDropTable(DropTable.getDefaultInstance())
-            .build();
-    var network = store.simulation.driver().network();
-    assertThat(store.addresses())
-        .map(it -> network.call(it, AdminGrpc.getSubmitMethod(), drop, SETTLED))
-        .map(reply -> reply.handle((_, failure) -> failure == null).join())
-        .containsOnlyOnce(true);
   }
 
   private interface Script {

@@ -2,7 +2,6 @@ package io.refloat.drill.steady;
 
 import com.google.protobuf.ByteString;
 import io.refloat.drill.steady.Series.Point;
-import io.refloat.environment.ClusterVersion;
 import io.refloat.shard.cells.ByteReader;
 import io.refloat.shard.cells.CellType;
 import io.refloat.shard.cells.Sequence;
@@ -134,9 +133,8 @@ class FileSizeBenchmark {
     List<Point> sorted = points.stream().map(reshape).sorted(ORDER).toList();
     FileLayout flushed = FileLayout.small(16 << 10);
     System.out.printf(
-        "%-34s version 5: %s; flushed: %s; compacted: %s%n",
+        "%-34s  flushed: %s; compacted: %s%n",
         what,
-        write(sorted, flushed.allowedBy(it -> !it.isAfter(ClusterVersion.ROLLING_UPGRADES)), true),
         write(sorted, flushed, true),
         write(sorted, FileLayout.of(16 << 10, 1L << 30), false));
   }

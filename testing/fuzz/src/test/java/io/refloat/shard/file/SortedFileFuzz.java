@@ -1,6 +1,5 @@
 package io.refloat.shard.file;
 
-import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
 import io.refloat.fuzz.FuzzTarget;
 import io.refloat.shard.budget.MemoryBudget;
@@ -23,6 +22,7 @@ import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
 
 /**
@@ -36,34 +36,62 @@ public final class SortedFileFuzz implements FuzzTarget {
   private static final int CACHE_BYTES = 1 << 20;
   private static final int CHECKED_FOOTER_BYTES = 80;
 
+  /** The same cells in the format without a summary, which no build writes any more. */
+  private static final String OF_FORMAT_2 =
+      """
+      7ULvowAAAQAfAAEA51AAAAAAAC9fVRUAAAAsHwABABNQAAAAAADaIPERAAAAdGQHAQACAQABACABAQ8AJAIBEgCj
+      AQECAQBDAQIBAiIAYAIBAwEABhcAEwMSAKMDAQQBACM1AgEEEQDjBAEFrAIDABMTAjUCAQUVANAFAQYBAAAAAAAA
+      AAABcUsYhQAAAHByRwECAgEGAAEAogYBBwEAAgECAQcQALMABwEIAQADAQIBCBEAswgBCQEABgEDAgEJEgCjCQEK
+      AQBDNQIBChEAowoBCwEAAjUCAQsRANALAQwBAAAAAAAAAAABuzSmiAAAACTiFAEBAwEmYQYBAwIBCwABAPABCwEM
+      BAGHAWMAAAAAAAAAASdIXqQAAAAO4NAQDEAPAIIhHcAEQrAHNxfyUwAAAB5yBgEDAgELAAEA8AILAQwFAuoBKxcA
+      AAAAAAAAAc2uH3UAAAABEAAAAAAAAAABLAAAACUAAAAAAAABUQAAAAoAAAAAAAAAAQAAAAAAAAABAAAAAAAAAAEA
+      AAAAAAAADAAAAAAAAAABAAAAAAAAAAwAAAAAAAAAAFyra60AAAACUmVmbG9hdFM=
+      """;
+
   private final MemoryBudget budget = new MemoryBudget(Environment.system(), 1 << 30);
   private final boolean asRun;
   private final List<BlockHandle> blocks = new ArrayList<>();
   private final byte[] seed;
   private final RunOutline outline;
 
-  private SortedFileFuzz(boolean asRun, ClusterVersion version) {
+  private SortedFileFuzz(boolean asRun, byte[] seed, List<Integer> blockLengths, int tailBytes) {
     this.asRun = asRun;
-    var file = new ByteArrayOutputStream();
-    FileLayout layout = FileLayout.small(BLOCK_BYTES).allowedBy(it -> !it.isAfter(version));
-    var writer = new SortedFileWriter(part -> append(part, file), layout);
-    SampleCells.first(CELLS).forEach(writer::add);
-    long length = writer.finish(new WriteHistorySnapshot(new Sequence(1, CELLS), 0, new byte[1]));
-    blocks.removeLast(); // the footer
-    seed = file.toByteArray();
-    outline = new RunOutline(0, CELLS, length, writer.tailBytes());
+    this.seed = seed;
+    long offset = 0;
+    for (int length : blockLengths) {
+      blocks.add(new BlockHandle(offset, length));
+      offset += length;
+    }
+    outline = new RunOutline(0, CELLS, seed.length, tailBytes);
   }
 
-  public static FuzzTarget asFile() {
-    return new SortedFileFuzz(false, ClusterVersion.ROLLING_UPGRADES);
+  private static FuzzTarget ofFormat2(boolean asRun) {
+    byte[] file = Base64.getMimeDecoder().decode(OF_FORMAT_2);
+    return new SortedFileFuzz(asRun, file, List.of(19, 19, 97, 99, 43, 23, 37, 10), 209);
   }
 
   public static FuzzTarget asFileWithSummary() {
-    return new SortedFileFuzz(false, ClusterVersion.V6);
+    var lengths = new ArrayList<Integer>();
+    var file = new ByteArrayOutputStream();
+    var writer =
+        new SortedFileWriter(
+            part -> {
+              lengths.add(part.remaining());
+              file.writeBytes(FuzzTarget.bytesOf(part));
+            },
+            FileLayout.small(BLOCK_BYTES));
+    SampleCells.first(CELLS).forEach(writer::add);
+    var _ = writer.finish(new WriteHistorySnapshot(new Sequence(1, CELLS), 0, new byte[1]));
+    lengths.removeLast(); // the footer
+    return new SortedFileFuzz(false, file.toByteArray(), lengths, writer.tailBytes());
+  }
+
+  public static FuzzTarget asFile() {
+    return ofFormat2(false);
   }
 
   public static FuzzTarget asRun() {
-    return new SortedFileFuzz(true, ClusterVersion.ROLLING_UPGRADES);
+    return ofFormat2(true);
   }
 
   @Override
@@ -116,10 +144,5 @@ public final class SortedFileFuzz implements FuzzTarget {
     int footer = file.length - Footer.BYTES;
     int checksumAt = footer + CHECKED_FOOTER_BYTES;
     return bytes.putInt(checksumAt, FuzzTarget.crc32c(file, footer, checksumAt));
-  }
-
-  private void append(ByteBuffer part, ByteArrayOutputStream file) {
-    blocks.add(new BlockHandle(file.size(), part.remaining()));
-    file.writeBytes(FuzzTarget.bytesOf(part));
   }
 }

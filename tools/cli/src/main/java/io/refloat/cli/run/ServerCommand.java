@@ -32,14 +32,10 @@ final class ServerCommand extends NodeCommand {
 
   @Mixin private CoordinatorsOption coordinators;
 
-  /** Kept so that older configurations start. See journal/bugs/lease-outlasts-a-suspension.md. */
-  @Option(
-      names = "--lease-ms",
-      paramLabel = "N",
-      description =
-          "Leave it out. It only makes the next owner of a shard wait so long,"
-              + " since storage confirms every read. Default: 0.")
-  private long leaseMillis = ServerSettings.DEFAULT_LEASE.toMillis();
+  /** Ignored. Release 0.1 took it, and a node that refused it would stay down in an upgrade. */
+  @Option(names = "--lease-ms", hidden = true)
+  @SuppressWarnings("unused")
+  private long leaseMillis;
 
   @Option(
       names = "--gather-ms",
@@ -132,7 +128,6 @@ final class ServerCommand extends NodeCommand {
     FlushThresholds flush = usual.flush();
     return usual
         .withTimeouts(timeouts.get())
-        .withLease(Duration.ofMillis(leaseMillis))
         .withGather(Duration.ofMillis(gatherMillis))
         .withAhead(
             new CheckpointPolicy((long) splitAheadKib << 10, Duration.ofMillis(splitAheadMillis)))

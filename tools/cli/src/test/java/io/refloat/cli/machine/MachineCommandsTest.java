@@ -194,10 +194,10 @@ class MachineCommandsTest {
 
   @Test
   void aNodeThatCannotStartSaysWhy() {
-    Invocation start = refloat(up(STORE, "--servers 1 --server-option=--lease-ms=-1"));
+    Invocation start = refloat(up(STORE, "--servers 1 --server-option=--gather-ms=-1"));
 
     assertThat(start.exitCode()).isEqualTo(1);
-    assertThat(start.err()).contains(STORE + "-server-1 did not start: the read lease is");
+    assertThat(start.err()).contains(STORE + "-server-1 did not start: writes gather for");
   }
 
   @Test

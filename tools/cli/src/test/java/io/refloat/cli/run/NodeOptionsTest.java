@@ -31,7 +31,7 @@ class NodeOptionsTest {
   @ParameterizedTest
   @ValueSource(strings = {"server", "coordinator", "file-node", "catalog"})
   void oneFileServesEveryRoleWithTheKeysThatItHas(String role) throws IOException {
-    assertThat(check(role, SOUND + "[server]\nlease-ms = 10\n").err()).isEmpty();
+    assertThat(check(role, SOUND + "[server]\ngather-ms = 10\nlease-ms = 10\n").err()).isEmpty();
   }
 
   @ParameterizedTest
@@ -41,14 +41,14 @@ class NodeOptionsTest {
       textBlock =
           """
           [server]\\nlease = 10            | [server] has the unknown key 'lease'
-          [catalog]\\nlease-ms = 10        | [catalog] has the unknown key 'lease-ms'
+          [catalog]\\ngather-ms = 10        | [catalog] has the unknown key 'gather-ms'
           silense-ms = 10                  | [all] has the unknown key 'silense-ms'
           check = true                     | [all] has the unknown key 'check'
-          [servers]\\nlease-ms = 10        | 'servers' is not a section
-          [server]\\nlease-ms = [1, 2]     | cannot have [1,2] as its 'lease-ms'
+          [servers]\\ngather-ms = 10        | 'servers' is not a section
+          [server]\\ngather-ms = [1, 2]     | cannot have [1,2] as its 'gather-ms'
           [server]\\ninsecure = 1          | cannot have 1 as its 'insecure'
-          [server]\\nlease-ms = 'soon'     | '--lease-ms': 'soon' is not a long
-          [server]\\nlease-ms = -1         | lease
+          [server]\\ngather-ms = 'soon'     | '--gather-ms': 'soon' is not a long
+          [server]\\ngather-ms = -1        | writes gather
           rack = 'again'                   | Duplicate key
           [server                          | refloat.toml, line
           """)
@@ -76,8 +76,8 @@ class NodeOptionsTest {
     String saved = Character.toString(0xFEFF) + SOUND.replace("\n", "\r\n");
 
     assertThat(check("server", saved).err()).isEmpty();
-    assertThat(check("server", saved + "lease-ms =" + Character.toString(0xA0) + "1\r\n").err())
-        .contains("line 8", "lease-ms =<U+00A0>1");
+    assertThat(check("server", saved + "gather-ms =" + Character.toString(0xA0) + "1\r\n").err())
+        .contains("line 8", "gather-ms =<U+00A0>1");
   }
 
   @Test

@@ -4,7 +4,7 @@ import static io.refloat.cli.upgrade.FixtureCells.AGEING;
 import static io.refloat.cli.upgrade.FixtureCells.PLAIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.refloat.cli.Invocation;
+import com.google.common.base.Splitter;
 import io.refloat.client.Admin;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
@@ -45,10 +45,12 @@ class StoredClusterTest {
         RefloatClient client = cluster.connect()) {
       cluster.start();
       assertShows(client, stored, "at the first start");
+      assertThat(client.admin().status().getClusterVersion())
+          .as("the version, which rises unasked only to the oldest that runs")
+          .isEqualTo(Math.max(versionOf(fixture), ClusterVersion.OLDEST_RUNNING.number()));
       assertTheSplitCompletes(client.admin());
       assertShows(client, stored, "after the split");
 
-      assertNoDropIsFinalUnasked(client.admin(), cluster);
       assertFinalizes(client.admin());
       assertShows(client, stored, "after finalizing");
 
@@ -65,18 +67,16 @@ class StoredClusterTest {
     }
   }
 
+  /** Its name is version-NUMBER.zip, with anything after a further dash. */
+  private static int versionOf(Path fixture) {
+    return Integer.parseInt(
+        Splitter.onPattern("[-.]").splitToList(fixture.getFileName().toString()).get(1));
+  }
+
   private void assertShows(RefloatClient client, List<String> stored, String when) {
     assertThat(FixtureArchive.listingOf(client))
         .as("the cells %s (see %s)", when, folder.resolve("logs"))
         .containsExactlyElementsOf(stored);
-  }
-
-  private static void assertNoDropIsFinalUnasked(Admin admin, FixtureCluster cluster) {
-    if (admin.status().getClusterVersion() < ClusterVersion.V6.number()) {
-      var drop =
-          Invocation.inProcess("table", "drop", PLAIN, "--yes", "--cluster", cluster.coordinator());
-      assertThat(drop.err()).contains("add --purge");
-    }
   }
 
   private static void assertFinalizes(Admin admin) {

@@ -316,10 +316,11 @@ public final class RaftMember implements GroupView, AutoCloseable {
       disk.markAs(running.catalogId());
       ClusterVersion active = running.clusterVersion();
       VersionGate gate = network.version();
-      if (!gate.learn(active) && active.isAfter(gate.supported().newest())) {
+      if (gate.learn(active)) {
+        disk.recordVersion();
+      } else if (active.isAfter(gate.supported().newest())) {
         throw new BuildTooOldException(gate.supported().mismatch("this node", active));
       }
-      disk.recordVersion();
     }
   }
 

@@ -1,6 +1,6 @@
 package io.refloat.fileservice.catalog.state;
 
-import io.refloat.environment.ClusterVersion;
+import io.refloat.environment.Feature;
 import io.refloat.environment.RackNames;
 import io.refloat.fileservice.copysets.Copysets;
 import io.refloat.fileservice.copysets.Topology;
@@ -82,8 +82,7 @@ record Retirements(CatalogState state) {
     }
     Topology topology = agreedTopology();
     int zones = topology.spreadOf(serving.stream().map(NodeRecord::rack)).zones();
-    // Members of version 5 know no zones, and all must apply a command alike.
-    if (!ClusterVersion.V6.isAfter(VersionCounter.versionIn(state))
+    if (VersionCounter.versionIn(state).allows(Feature.RETIREMENT_BY_ZONES)
         && topology.spreadOf(left.stream().map(NodeRecord::rack)).zones() < zones) {
       return Optional.of(
           "the data needs live file nodes in %d zones: add some first".formatted(zones));
@@ -98,12 +97,10 @@ record Retirements(CatalogState state) {
         : Optional.empty();
   }
 
-  /**
-   * As every member sees it. Those of version 8 count retired nodes too, and released builds count
-   * no zones beside a live node that has none.
-   */
+  /** As every member sees it. Released builds count no zones beside a live node that has none. */
   private Topology agreedTopology() {
-    boolean countsRetired = ClusterVersion.V9.isAfter(VersionCounter.versionIn(state));
+    boolean countsRetired =
+        !VersionCounter.versionIn(state).allows(Feature.ZONES_WITHOUT_RETIRED_NODES);
     List<NodeRecord> counted =
         state.nodes().all().stream()
             .filter(it -> countsRetired || it.retirement() != Retirement.RETIRED)

@@ -20,8 +20,8 @@ class LeaderFinderTest {
     Simulation.run(
         1,
         simulation -> {
-          var stranger = LocateReply.newBuilder().setCatalog(1).setFormat(8);
-          var own = LocateReply.newBuilder().setCatalog(2).setFormat(5).setLeading(true);
+          var stranger = LocateReply.newBuilder().setCatalog(1).setFormat(11);
+          var own = LocateReply.newBuilder().setCatalog(2).setFormat(10).setLeading(true);
           List<Address> seeds =
               List.of(member(simulation, "stranger", stranger), member(simulation, "own", own));
           SimulatedNode server = simulation.driver();
@@ -30,7 +30,7 @@ class LeaderFinderTest {
           finder.search();
           server.sleep(Duration.ofSeconds(1));
 
-          assertThat(server.network().version().active()).contains(new ClusterVersion(5));
+          assertThat(server.network().version().active()).contains(new ClusterVersion(10));
         });
   }
 

@@ -41,7 +41,7 @@ final class FileServiceRun {
   private @Nullable CopyAudit audit;
   private long acknowledgedWrites;
   private int faults;
-  private ClusterVersion risenTo = ClusterVersion.ROLLING_UPGRADES;
+  private ClusterVersion risenTo = ClusterVersion.OLDEST_RUNNING;
 
   /** A run that broke no promise, with a digest of every switch between its threads. */
   record Result(long acknowledgedWrites, int faults, long digest) {}
@@ -91,11 +91,13 @@ final class FileServiceRun {
   private void perform(Simulation simulation) throws IOException, InterruptedException {
     var knobs = FileServiceKnobs.draw(simulation.random());
     log.info("This seed has {}", knobs);
-    service = new SimulatedFileService(simulation, knobs, scratch);
+    service =
+        new SimulatedFileService(
+            simulation,
+            knobs,
+            scratch,
+            versions == Versions.NEWEST ? ClusterVersion.NEWEST : risenTo);
     service.start();
-    if (versions == Versions.NEWEST) {
-      activate(service, ClusterVersion.NEWEST);
-    }
     audit = CopyAudit.start(service);
     var violations = new Violations();
     var waits = new MaskedWaits(simulation.driver(), knobs.timeouts(), appends, fences);

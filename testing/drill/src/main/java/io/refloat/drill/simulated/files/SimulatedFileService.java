@@ -1,5 +1,6 @@
 package io.refloat.drill.simulated.files;
 
+import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.RackNames;
 import io.refloat.environment.Timeouts;
 import io.refloat.fileservice.catalog.CatalogSettings;
@@ -40,6 +41,11 @@ final class SimulatedFileService {
   private final Path scratch;
 
   SimulatedFileService(Simulation simulation, FileServiceKnobs knobs, Path scratch) {
+    this(simulation, knobs, scratch, ClusterVersion.NEWEST);
+  }
+
+  SimulatedFileService(
+      Simulation simulation, FileServiceKnobs knobs, Path scratch, ClusterVersion firstVersion) {
     this.simulation = simulation;
     this.knobs = knobs;
     this.scratch = scratch;
@@ -55,6 +61,7 @@ final class SimulatedFileService {
           new CatalogSettings(members.get(i), members, scratch.resolve(members.get(i).host()))
               .withReplaceAfter(knobs.replaceAfter())
               .withTimeouts(timeouts)
+              .withFirstVersion(firstVersion)
               .inRack(rack(i, knobs));
       consensus.members().add(new CatalogHost(simulation, rack(i, knobs), settings, consensus));
     }

@@ -3,7 +3,6 @@ package io.refloat.drill.simulated.files;
 import static io.refloat.drill.simulated.files.RackedCluster.pause;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.refloat.environment.ClusterVersion;
 import io.refloat.simulation.RecordedMetrics;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -118,18 +117,6 @@ class QuickVerdictTest {
           String gap = "refloat_rack_longest_gap_seconds";
           assertThat(shown.value(gap, "of_rack", "rack-5")).isBetween(0.9, 1.1);
           assertThat(shown.value(gap, "of_rack", "rack-4")).isZero();
-        });
-  }
-
-  @Test
-  void aClusterThatMayHaveOlderNodesKeepsTheSlowLimit() {
-    RackedCluster.run(
-        1,
-        scratch,
-        settings -> settings.withFirstVersion(ClusterVersion.ROLLING_UPGRADES),
-        cluster -> {
-          pause(cluster.rack("rack-5"));
-          assertThat(cluster.awaitEvictions(2)).isGreaterThan(1_500);
         });
   }
 

@@ -56,7 +56,7 @@ final class RepairScenario {
 
   /** Plays it at the oldest version at which a cluster can run, and at the newest. */
   static void run(Path scratch, int zones, int racks, int nodes, Script script) {
-    run(ClusterVersion.ROLLING_UPGRADES, scratch.resolve("oldest"), zones, racks, nodes, script);
+    run(ClusterVersion.OLDEST_RUNNING, scratch.resolve("oldest"), zones, racks, nodes, script);
     runAtNewest(scratch, zones, racks, nodes, script);
   }
 
@@ -77,12 +77,12 @@ final class RepairScenario {
     Simulation.run(
         1,
         simulation -> {
-          var service = new SimulatedFileService(simulation, knobs, scratch);
+          var service = new SimulatedFileService(simulation, knobs, scratch, version);
           service.start();
           CopyAudit.start(service);
           simulation.driver().sleep(SECOND.multipliedBy(3));
           var scenario = new RepairScenario(service, scratch);
-          scenario.client.activate(version);
+
           script.play(scenario);
           scenario.files.forEach(scenario::verify);
           service.release();

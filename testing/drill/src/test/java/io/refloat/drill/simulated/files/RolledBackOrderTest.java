@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.refloat.client.Admin;
 import io.refloat.client.ClientOptions;
 import io.refloat.client.OperationRequest;
-import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Timeouts;
 import io.refloat.fileservice.client.FileService;
 import io.refloat.fileservice.segment.SegmentId;
@@ -111,7 +110,7 @@ class RolledBackOrderTest {
       throws IOException, InterruptedException {
     SimulatedFileService files = store.files();
     FileService client = files.connect();
-    client.activate(ClusterVersion.NEWEST);
+
     LogWriter writer = files.connect().createLog(LOG);
     writer.append(new byte[1]).join();
     files.simulation.driver().sleep(SECOND);

@@ -1,7 +1,6 @@
 package io.refloat.server;
 
 import static com.google.protobuf.ByteString.copyFromUtf8;
-import static io.refloat.protocol.control.CommandResult.State.WORKING;
 import static io.refloat.protocol.data.Refusal.Reason.NOT_SERVING;
 import static io.refloat.protocol.data.Refusal.Reason.OVERLOADED;
 import static io.refloat.protocol.data.Refusal.Reason.UNCERTAIN;
@@ -12,7 +11,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.environment.Timeouts;
 import io.refloat.protocol.StorageLayout;
-import io.refloat.protocol.control.ShardCommand;
 import io.refloat.protocol.data.DataGrpc;
 import io.refloat.protocol.data.Get;
 import io.refloat.protocol.data.Got;
@@ -38,7 +36,7 @@ import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
 
 /** Reads, and what keeps a replaced server from answering them. */
-class ReadLeaseTest {
+class ConfirmedReadsTest {
   /** Hazard 12, and the brief's server that wakes after 90 s in the middle of a flush. */
   @Test
   void aZombieAcknowledgesNothingAnswersNoReadAndHarmsNoFile() {
@@ -79,7 +77,7 @@ class ReadLeaseTest {
   }
 
   @Test
-  void theLeaseRunsFromWhenTheAppendWasSentNotFromItsAnswer() {
+  void anAppendThatIsAnsweredLateConfirmsNoLaterRead() {
     Testbed.runWithShard(
         (bed, server, shard) -> {
           TestServer heir = bed.server("heir");
@@ -110,10 +108,10 @@ class ReadLeaseTest {
   }
 
   @Test
-  void aLeaseOfZeroConfirmsEveryRead() {
+  void everyReadIsConfirmed() {
     Testbed.run(
         bed -> {
-          TestServer server = bed.server("a", settings -> settings.withLease(Duration.ZERO));
+          TestServer server = bed.server("a");
           ShardRecord shard = bed.newShardOn(server);
           server.put(shard, "r", "v");
           assertThat(server.valueOf(shard, "r")).isEqualTo("v");
@@ -125,10 +123,10 @@ class ReadLeaseTest {
   }
 
   @Test
-  void asShippedAServerWhoseClocksStoodStillAnswersNoStaleRead() {
+  void aServerWhoseClocksStoodStillAnswersNoStaleRead() {
     Testbed.run(
         bed -> {
-          TestServer server = bed.server("a", ReadLeaseTest::asShipped);
+          TestServer server = bed.server("a");
           ShardRecord shard = bed.newShardOn(server);
           TestServer heir = bed.server("heir");
           server.put(shard, "r", "old");
@@ -148,33 +146,10 @@ class ReadLeaseTest {
   }
 
   @Test
-  void norDoesOneThatHasALease() {
-    Testbed.run(
-        bed -> {
-          TestServer server = bed.server("a", it -> it.withLease(Testbed.LEASE));
-          ShardRecord shard = bed.newShardOn(server);
-          TestServer heir = bed.server("heir");
-          server.put(shard, "r", "old");
-          server.node().suspend();
-          bed.simulation.links().cut("a", "coordinator");
-          bed.recover(server.incarnation(), heir);
-          heir.put(shard, "r", "new");
-
-          CompletableFuture<Got> read = server.readLater(shard, "r");
-          bed.sleep(ofSeconds(90));
-          server.node().resume();
-
-          assertThat(read.join().getRow().toString())
-              .as("the woken server's answer")
-              .doesNotContain("old");
-        });
-  }
-
-  @Test
   void aReadIsNotCoveredByAConfirmationThatWasUnderWayWhenItCame() {
     Testbed.run(
         bed -> {
-          TestServer server = bed.server("a", ReadLeaseTest::asShipped);
+          TestServer server = bed.server("a");
           ShardRecord shard = bed.newShardOn(server);
           var answeredLate = new Fate.Succeed(Duration.ZERO, ofMillis(50));
           server.storage().inject(Faults.on(Call.APPEND, "", answeredLate));
@@ -191,7 +166,7 @@ class ReadLeaseTest {
   void aColdReadIsConfirmedWhileItWaitsForItsBlockButNotAfterAFence() {
     Testbed.run(
         bed -> {
-          TestServer server = bed.server("a", ReadLeaseTest::asShipped);
+          TestServer server = bed.server("a");
           List<ShardRecord> shards = List.of(bed.newShardOn(server), bed.newShardOn(server));
           for (ShardRecord shard : shards) {
             server.put(shard, "r", "v");
@@ -221,7 +196,7 @@ class ReadLeaseTest {
     Testbed.run(
         1,
         bed -> {
-          TestServer server = bed.server("a", ReadLeaseTest::asShipped);
+          TestServer server = bed.server("a");
           ShardRecord shard = bed.newShardOn(server);
           for (int i = 0; i < 200; i++) {
             assertThat(server.valueOf(shard, "r")).isNull();
@@ -238,7 +213,7 @@ class ReadLeaseTest {
         bed -> {
           var shortLog = Testbed.flushingAt(PLENTY, 4 << 10, PLENTY, Testbed.NEVER);
           TestServer server =
-              bed.server("a", it -> asShipped(shortLog.apply(it)).withAhead(CheckpointPolicy.OFF));
+              bed.server("a", it -> shortLog.apply(it).withAhead(CheckpointPolicy.OFF));
           ShardRecord shard = bed.newShardOn(server);
           server.put(shard, "r", "v");
           var tooLate = new Fate.Succeed(Duration.ZERO, Timeouts.DEFAULT.lag().plusMillis(1));
@@ -258,7 +233,7 @@ class ReadLeaseTest {
     Testbed.run(
         1,
         bed -> {
-          TestServer server = bed.server("a", ReadLeaseTest::asShipped);
+          TestServer server = bed.server("a");
           ShardRecord shard = bed.newShardOn(server);
           bed.storage.setCapacity(1 << 30);
           bed.storage.leaveFree(0);
@@ -276,30 +251,6 @@ class ReadLeaseTest {
           }
 
           assertThat(bed.simulation.elapsed().minus(start)).isBetween(ofSeconds(5), ofSeconds(6));
-        });
-  }
-
-  private static ServerSettings asShipped(ServerSettings settings) {
-    return settings.withLease(ServerSettings.DEFAULT_LEASE);
-  }
-
-  @Test
-  void aNewOwnerServesNothingUntilTheOldLeaseIsOver() {
-    Testbed.run(
-        bed -> {
-          TestServer server = bed.server("a");
-          ShardRecord shard = bed.assign(bed.newShard(), server);
-          Duration start = bed.simulation.elapsed();
-          ShardCommand open = shard.open(ofSeconds(2));
-          assertThat(server.begin(open)).isEqualTo(WORKING);
-          bed.sleep(ofMillis(1_900));
-
-          assertThat(server.read(shard, "r").getRefusal().getReason()).isEqualTo(NOT_SERVING);
-          assertThat(server.write(bed.changes.put(shard, "r", "v")).getRefusal().getReason())
-              .isEqualTo(NOT_SERVING);
-          server.obey(open);
-          assertThat(bed.simulation.elapsed().minus(start))
-              .isBetween(ofSeconds(2), ofMillis(2_100));
         });
   }
 
