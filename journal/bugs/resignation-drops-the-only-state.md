@@ -1,13 +1,22 @@
-# A coordinator resigns with the only copy of the state
+# A coordinator resigned with the only copy of the state
 
-Id: OT16. Status: open.
+Id: OT16. Status: fixed.
 
 Found by: an independent test of the operator's tools, on real processes.
 
 **How it showed.** The three file nodes with the start of the procedure log went for good, which is past the fault model. Before storage had stopped waiting for them, the only server was down for 15 s. The only coordinator resigned and never became active again, in both runs. With the server left up, every row was read.
 
-**Cause.** `IsolationCheck` makes a coordinator resign whether or not its log can be read. It then drops its ledger and replays from storage. [`LogRescue`](lost-procedure-log-went-unnoticed.md) acts only once storage calls the log lost.
+**Cause.** `IsolationCheck` makes a coordinator resign whether or not its log can be read. It then dropped its ledger and replayed from storage. [`LogRescue`](lost-procedure-log-went-unnoticed.md) acts only once storage calls the log lost.
 
-**Attempt.** The process kept the ledger with which it resigned until it had read the log that far, and stored it as a snapshot if a read failed before any successor had claimed. It was held back: nothing showed that it cures the bug, there was no time for an independent test, and it touches every resignation. Two ledgers would be in the heap, and any passing failure of a read would store a snapshot from memory.
+**Fix.** A coordinator that resigns or stops first logs what is left and fences its log, as before, so no standby waits. It then reads the state back as a restart would (`Resignation`). If that fails, or takes over 5 s, it saves a snapshot from memory. If neither works it keeps the ledger and tries both again, unless its process is stopping. It also finishes applying changes that it had logged ahead, so that the ledger is just what the log holds.
 
-**Test.** None. A simulation that killed the standby, the holders of the segment in use and then all servers for 20 s passed with and without the change, so it does not show the bug. Why is not known.
+| option | verdict |
+|---|---|
+| Keep the ledger while following the log as a standby, and save it at the first failed read | An earlier attempt, held back for want of a test. It does nothing for a process that stops |
+| Always save, and read nothing back | Simplest, but a lone coordinator whose servers are all dead resigns every 10 s. That is too soon for any term to drop old snapshots, so they would pile up |
+| Read back before the fence | A standby would wait for a whole replay |
+| Save when deposed too | The ledger is then ahead of the log, and a successor may have ended that log sooner |
+
+**Tests.** `ResignationTest` was seen to fail: no coordinator answered. An earlier simulation of the same steps had passed without a fix. This one has storage wait 90 s for dead nodes, where the simulation's usual is 2 s, which is the likely difference. `SnapshotsTest.aProcessThatResignsSavesItsStateOnlyIfItCannotReadItBack` and the test after it cover a stop, and storage that takes no snapshot for a while.
+
+**Cost.** One more replay before the process is a standby again, or ends. The heap has two ledgers meanwhile, as it does for every snapshot.

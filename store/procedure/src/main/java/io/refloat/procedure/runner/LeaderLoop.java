@@ -9,9 +9,11 @@ import io.refloat.procedure.core.Batch;
 import io.refloat.procedure.core.DeadlineCredit;
 import io.refloat.procedure.core.ProcedureExecutor;
 import io.refloat.procedure.core.StateLostException;
+import io.refloat.procedure.log.ProcedureLogPosition;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StorageProbe;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -50,6 +52,8 @@ final class LeaderLoop<S, C, E> {
   /** The ledger's clock less the environment's. */
   private final long clockOffset;
 
+  private boolean hasLostState;
+
   LeaderLoop(
       Context<S, C, E> context,
       Claim<S, C, E> claim,
@@ -73,10 +77,15 @@ final class LeaderLoop<S, C, E> {
     this.rescue = new LogRescue<>(context, claim, snapshotter);
   }
 
-  /** Returns when the generation is over. {@code onActive} is called once the leader has begun. */
-  void run(DeadlineCredit credit, Consumer<Engine<S, C, E>> onActive, Runnable onInactive)
+  /**
+   * Returns when the generation is over, with its ledger if that is just what it has logged. {@code
+   * onActive} is called once the leader has begun.
+   */
+  Optional<Resignation<S, C, E>> run(
+      DeadlineCredit credit, Consumer<Engine<S, C, E>> onActive, Runnable onInactive)
       throws InterruptedException {
     String ending = "its process is stopping";
+    Optional<Resignation<S, C, E>> resignation = Optional.empty();
     try (probe;
         snapshotter;
         rescue) {
@@ -84,7 +93,12 @@ final class LeaderLoop<S, C, E> {
           new ProcedureExecutor<>(
               claim.ledger(), leader, credit, (where, bug) -> log.error("A bug in {}", where, bug));
       ending = serve(core, onActive);
-      handOver(core);
+      ProcedureLogPosition end = logWhatIsLeft(core);
+      if (!hasLostState) {
+        resignation = Optional.of(new Resignation<>(context, claim.ledger(), end));
+      }
+      // This tells the standbys not to wait.
+      context.archive().storage().fenceLog(context.archive().layout().log(claim.generation()));
       log.info("Generation {} has resigned: {}", claim.generation(), ending);
     } catch (StorageException e) {
       ending = "it cannot write its log (" + e.getMessage() + ")";
@@ -94,6 +108,7 @@ final class LeaderLoop<S, C, E> {
       inbox.close(ending);
       leader.end();
     }
+    return resignation;
   }
 
   /**
@@ -112,7 +127,7 @@ final class LeaderLoop<S, C, E> {
       commits.append(core.takeBatch());
       log.info("Active as generation {}", claim.generation());
       onActive.accept(inbox);
-      while (inbox.resignation().isEmpty()) {
+      while (inbox.resignation().isEmpty() || core.isBehind()) {
         long began = environment.nanos();
         release();
         core.setTime(clock(), environment.wallMicros());
@@ -133,6 +148,7 @@ final class LeaderLoop<S, C, E> {
           "A bug has cost generation {} its state, which will be read afresh",
           claim.generation(),
           e);
+      hasLostState = true;
       return e.toString();
     }
   }
@@ -195,13 +211,14 @@ final class LeaderLoop<S, C, E> {
     }
   }
 
-  /** Logs what is left, and then fences the log, which tells the standbys not to wait. */
-  private void handOver(ProcedureExecutor<S, C, E> core) throws InterruptedException {
+  /** Returns the end of the log, once that is durable. */
+  private ProcedureLogPosition logWhatIsLeft(ProcedureExecutor<S, C, E> core)
+      throws InterruptedException {
     commits.append(core.takeBatch());
     for (release(); !commits.isEmpty(); release()) {
       signal.await(context.settings().heartbeat());
     }
-    context.archive().storage().fenceLog(context.archive().layout().log(claim.generation()));
+    return claim.positionAt(commits.durableIndex(), context.settings().name());
   }
 
   private Duration rest(ProcedureExecutor<S, C, E> core) {

@@ -45,9 +45,7 @@ final class LogRescue<S, C, E> implements AutoCloseable {
   void copyIfWanted(long index) {
     CompletableFuture<Runnable> request = wanted.getAndSet(null);
     if (request != null) {
-      var position =
-          new ProcedureLogPosition(
-              claim.generation(), index - claim.index(), index, context.settings().name());
+      ProcedureLogPosition position = claim.positionAt(index, context.settings().name());
       Runnable save = archive.prepareSnapshot(position, claim.ledger());
       copy = new Copy(index, () -> request.complete(save));
     }

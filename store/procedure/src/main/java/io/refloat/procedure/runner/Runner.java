@@ -12,6 +12,7 @@ import io.refloat.procedure.log.ProcedureStore;
 import io.refloat.storage.LogWriter;
 import io.refloat.storage.SharedStorage;
 import io.refloat.storage.StoragePath;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -160,9 +161,14 @@ public final class Runner<S, C, E> implements AutoCloseable {
   }
 
   private void lead(Claim<S, C, E> claim) throws InterruptedException {
+    Optional<Resignation<S, C, E>> resignation;
     try (LogWriter _ = claim.log()) {
-      new LeaderLoop<>(context, claim, leaders)
-          .run(credit, this::becameActive, this::becameStandby);
+      resignation =
+          new LeaderLoop<>(context, claim, leaders)
+              .run(credit, this::becameActive, this::becameStandby);
+    }
+    if (resignation.isPresent()) {
+      resignation.get().secure(() -> closed);
     }
   }
 

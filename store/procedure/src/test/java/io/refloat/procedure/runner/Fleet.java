@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /** Simulated processes on one storage, whose effects are recorded and answered. */
 final class Fleet {
@@ -100,6 +101,10 @@ final class Fleet {
     Member member = start(name);
     pass(Duration.ofSeconds(1));
     return member;
+  }
+
+  void damageEntry(long generation, long entry, UnaryOperator<byte[]> damage) {
+    storage.damageEntry(LAYOUT.log(generation), entry, damage);
   }
 
   void pass(Duration time) throws InterruptedException {

@@ -28,6 +28,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.slf4j.LoggerFactory;
 
 class SnapshotsTest {
@@ -188,6 +189,46 @@ class SnapshotsTest {
 
           fleet.storage.damageEntry(LAYOUT.log(1), 25, _ -> original.get());
           assertThat(fleet.start("a").notes()).hasSize(51);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aProcessThatResignsSavesItsStateOnlyIfItCannotReadItBack(boolean readable) {
+    Simulation.run(
+        1,
+        simulation -> {
+          var fleet = new Fleet(simulation, NEVER);
+          Member first = fleet.startActive("a");
+          write(first, 50);
+          if (!readable) {
+            fleet.damageEntry(1, 25, SnapshotsTest::flipABit);
+          }
+          first.runner().close();
+
+          assertThat(LAYOUT.snapshots(fleet.storage)).hasSize(readable ? 0 : 1);
+          assertThat(fleet.start("b").notes()).hasSize(51);
+        });
+  }
+
+  @Test
+  void itKeepsThatStateForAsLongAsStorageTakesNoSnapshot() {
+    Simulation.run(
+        1,
+        simulation -> {
+          var fleet = new Fleet(simulation, NEVER);
+          Member first = fleet.startActive("a");
+          write(first, 50);
+          fleet.damageEntry(1, 25, SnapshotsTest::flipABit);
+          first
+              .storage()
+              .inject(
+                  (call, name) -> name.contains("snapshot/0") ? new Fate.Refuse() : Fate.PROMPT);
+          first.runner().engine().resign("it is told to");
+          fleet.pass(Duration.ofMinutes(2));
+          first.storage().inject(Faults.NONE);
+
+          assertThat(first.notes()).hasSize(51);
         });
   }
 

@@ -1,0 +1,77 @@
+package io.refloat.procedure.runner;
+
+import io.refloat.environment.Environment;
+import io.refloat.procedure.log.LogReplayer;
+import io.refloat.procedure.log.ProcedureLogPosition;
+import io.refloat.procedure.state.EngineState;
+import io.refloat.storage.StorageException;
+import io.refloat.storage.StorageException.Reason;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The ledger of a generation that has resigned, which is let go only once storage is known to have
+ * it too. Storage takes a minute or more to call a part of the log lost, and {@link LogRescue}
+ * waits for that.
+ *
+ * @param end the end of the generation's log. Every entry is durable, and in the ledger
+ */
+record Resignation<S, C, E>(
+    Context<S, C, E> context, EngineState<S, C, E> ledger, ProcedureLogPosition end) {
+  private static final Logger log = LoggerFactory.getLogger(Resignation.class);
+  private static final Duration READ_WAIT = Duration.ofMillis(100);
+
+  /** Returns once the state has been read back or saved. A process that stops tries each once. */
+  void secure(BooleanSupplier isStopping) throws InterruptedException {
+    while (!readsBackInTime() && !save() && !isStopping.getAsBoolean()) {
+      context.environment().sleep(context.settings().timeouts().late());
+    }
+  }
+
+  private boolean readsBackInTime() {
+    Environment environment = context.environment();
+    var isWhole = new CompletableFuture<Boolean>();
+    Thread reader =
+        environment.startDedicated(
+            "procedure-read-back", () -> isWhole.completeAsync(this::readsBack, Runnable::run));
+    try {
+      return environment.await(isWhole, context.settings().timeouts().longestGrace());
+    } catch (ExecutionException | TimeoutException | InterruptedException e) {
+      // Only a process that stops is interrupted, and it should still save its state.
+      log.warn("Generation {} cannot read its state back: {}", end.generation(), e.toString());
+      return false;
+    } finally {
+      reader.interrupt();
+    }
+  }
+
+  private boolean readsBack() {
+    try (var replica = new LogReplayer<>(context.archive(), _ -> {})) {
+      while (replica.position().index() < end.index() && !Thread.currentThread().isInterrupted()) {
+        if (replica.read(READ_WAIT) == LogReplayer.Found.END) {
+          if (replica.generation() >= end.generation()) {
+            return false;
+          }
+          replica.nextLog();
+        }
+      }
+      return replica.position().index() >= end.index();
+    }
+  }
+
+  private boolean save() {
+    try {
+      context.archive().prepareSnapshot(end, ledger).run();
+      log.warn("Generation {} has saved its state from memory", end.generation());
+      return true;
+    } catch (StorageException e) {
+      log.warn("Generation {} cannot save its state: {}", end.generation(), e.getMessage());
+      return e.reason() == Reason.ALREADY_EXISTS;
+    }
+  }
+}
