@@ -1,5 +1,7 @@
 package io.refloat.hbase;
 
+import io.refloat.hbase.admin.RefloatAsyncAdminBuilder;
+import io.refloat.hbase.admin.RefloatAsyncRegionLocator;
 import io.refloat.hbase.call.ClusterLink;
 import io.refloat.hbase.mapping.Failures;
 import java.io.IOException;
@@ -73,17 +75,17 @@ public final class RefloatAsyncConnection implements AsyncConnection {
 
   @Override
   public AsyncTableRegionLocator getRegionLocator(TableName name) {
-    throw Failures.unsupported("RegionLocator yet");
+    return new RefloatAsyncRegionLocator(link, name);
   }
 
   @Override
   public AsyncAdminBuilder getAdminBuilder() {
-    throw Failures.unsupported("Admin yet");
+    return new RefloatAsyncAdminBuilder(link, Runnable::run);
   }
 
   @Override
   public AsyncAdminBuilder getAdminBuilder(ExecutorService pool) {
-    throw Failures.unsupported("Admin yet");
+    return new RefloatAsyncAdminBuilder(link, pool);
   }
 
   @Override

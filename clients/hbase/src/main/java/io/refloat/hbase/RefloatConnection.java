@@ -1,5 +1,7 @@
 package io.refloat.hbase;
 
+import io.refloat.hbase.admin.Admins;
+import io.refloat.hbase.admin.RefloatRegionLocator;
 import io.refloat.hbase.call.ClusterLink;
 import io.refloat.hbase.mapping.Failures;
 import java.io.IOException;
@@ -11,6 +13,7 @@ import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.BufferedMutator;
 import org.apache.hadoop.hbase.client.BufferedMutatorParams;
 import org.apache.hadoop.hbase.client.Connection;
+import org.apache.hadoop.hbase.client.Hbck;
 import org.apache.hadoop.hbase.client.RegionLocator;
 import org.apache.hadoop.hbase.client.TableBuilder;
 import org.apache.hadoop.hbase.security.User;
@@ -68,12 +71,18 @@ public final class RefloatConnection implements Connection {
 
   @Override
   public RegionLocator getRegionLocator(TableName name) throws IOException {
-    throw Failures.refusal("RegionLocator yet");
+    return new RefloatRegionLocator(link, name);
   }
 
   @Override
   public Admin getAdmin() throws IOException {
-    throw Failures.refusal("Admin yet");
+    return Admins.blocking(this, link);
+  }
+
+  /** HBase's shell asks for one as it starts. It refuses every call, as nothing needs repair. */
+  @Override
+  public Hbck getHbck() {
+    return Admins.hbck();
   }
 
   /** The client follows each table's map as it changes, so it has nothing stale to forget. */

@@ -11,6 +11,7 @@ import org.apache.hadoop.hbase.DoNotRetryIOException;
 import org.apache.hadoop.hbase.RegionTooBusyException;
 import org.apache.hadoop.hbase.TableExistsException;
 import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.TableNotEnabledException;
 import org.apache.hadoop.hbase.TableNotFoundException;
 import org.apache.hadoop.hbase.client.RowTooBigException;
 import org.apache.hadoop.hbase.quotas.QuotaExceededException;
@@ -67,6 +68,7 @@ public final class Failures {
         switch (failure.code()) {
           case NOT_FOUND -> new TableNotFoundException(table);
           case ALREADY_EXISTS -> new TableExistsException(table);
+          case TABLE_DISABLED -> new TableNotEnabledException(table);
           case TIMED_OUT -> new SocketTimeoutException(message);
           case OVERLOADED -> new RegionTooBusyException(message);
           case STORAGE_FULL -> new QuotaExceededException(message);

@@ -1,0 +1,92 @@
+package io.refloat.hbase.admin;
+
+import io.refloat.client.Admin;
+import io.refloat.client.OperationRequest;
+import io.refloat.client.RefloatException;
+import io.refloat.client.TableInfo;
+import io.refloat.hbase.call.ClusterLink;
+import io.refloat.hbase.mapping.Failures;
+import io.refloat.hbase.mapping.TableNames;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.apache.hadoop.hbase.DoNotRetryIOException;
+import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.TableNotDisabledException;
+import org.apache.hadoop.hbase.TableNotEnabledException;
+
+/** The native admin, with HBase's names of tables and HBase's exceptions. */
+record Cluster(ClusterLink link) {
+  /** For a question that concerns no one table. */
+  <T> T ask(Function<Admin, T> question) throws IOException {
+    try {
+      return question.apply(link.client().admin());
+    } catch (RefloatException e) {
+      throw switch (e.code()) {
+        case NOT_FOUND, ALREADY_EXISTS -> new DoNotRetryIOException(e.getMessage(), e);
+        default -> Failures.toHBase(e, TableName.META_TABLE_NAME);
+      };
+    }
+  }
+
+  /** The question is given the table's name in Refloat. */
+  <T> T ask(TableName table, BiFunction<Admin, String, T> question) throws IOException {
+    try {
+      return question.apply(link.client().admin(), TableNames.toRefloat(table));
+    } catch (RefloatException e) {
+      throw Failures.toHBase(e, table);
+    }
+  }
+
+  void run(TableName table, Function<String, OperationRequest> request) throws IOException {
+    ask(table, (admin, name) -> admin.run(request.apply(name)));
+  }
+
+  TableInfo table(TableName table) throws IOException {
+    return ask(table, Admin::table);
+  }
+
+  /** Users' tables, without those that HBase's API has no name for. */
+  SortedMap<TableName, TableInfo> tables() throws IOException {
+    var tables =
+        new TreeMap<TableName, TableInfo>(Comparator.comparing(TableName::getNameAsString));
+    for (TableInfo table : ask(Admin::tables)) {
+      nameOf(table.name()).ifPresent(name -> tables.put(name, table));
+    }
+    return tables;
+  }
+
+  /** Empty for a table that HBase's API cannot reach. */
+  static Optional<TableName> nameOf(String table) {
+    try {
+      TableName name = TableNames.toHBase(table);
+      return Optional.of(name).filter(it -> isNamed(it, table));
+    } catch (IllegalArgumentException notHBases) {
+      return Optional.empty();
+    }
+  }
+
+  private static boolean isNamed(TableName name, String table) {
+    try {
+      return TableNames.toRefloat(name).equals(table);
+    } catch (IOException refused) {
+      return false;
+    }
+  }
+
+  void requireEnabled(TableName table) throws IOException {
+    if (table(table).settings().disabled()) {
+      throw new TableNotEnabledException(table);
+    }
+  }
+
+  void requireDisabled(TableName table) throws IOException {
+    if (!table(table).settings().disabled()) {
+      throw new TableNotDisabledException(table);
+    }
+  }
+}

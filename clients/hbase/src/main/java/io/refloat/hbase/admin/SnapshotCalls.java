@@ -1,0 +1,192 @@
+package io.refloat.hbase.admin;
+
+import io.refloat.client.Admin;
+import io.refloat.client.OperationRequest;
+import io.refloat.hbase.mapping.Failures;
+import io.refloat.protocol.admin.SnapshotOrigin;
+import io.refloat.protocol.admin.SnapshotSummary;
+import java.io.IOException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.SnapshotDescription;
+import org.apache.hadoop.hbase.client.SnapshotType;
+import org.apache.hadoop.hbase.snapshot.RestoreSnapshotException;
+import org.apache.hadoop.hbase.snapshot.SnapshotCreationException;
+import org.apache.hadoop.hbase.snapshot.SnapshotDoesNotExistException;
+import org.apache.hadoop.hbase.snapshot.SnapshotExistsException;
+import org.apache.hadoop.hbase.snapshot.UnknownSnapshotException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Snapshots, without those that the cluster keeps for undo. See {@link Admins} for how these are
+ * called.
+ */
+final class SnapshotCalls {
+  private static final Pattern ANY = Pattern.compile(".*");
+
+  /** HBase takes a TTL above this for none. */
+  private static final long LONGEST_TTL_SECONDS = TimeUnit.DAYS.toSeconds(36_500);
+
+  private final Cluster cluster;
+  private final NamespaceCalls namespaces;
+
+  SnapshotCalls(Cluster cluster, NamespaceCalls namespaces) {
+    this.cluster = cluster;
+    this.namespaces = namespaces;
+  }
+
+  /** Of whatever type, it has every acknowledged write. */
+  public void snapshot(SnapshotDescription snapshot) throws IOException {
+    String name = snapshot.getName();
+    if (cluster.ask(admin -> admin.snapshot(name)).isPresent()) {
+      throw new SnapshotExistsException("Snapshot '" + name + "' already exists", snapshot);
+    }
+    if (!cluster.tables().containsKey(snapshot.getTableName())) {
+      throw new SnapshotCreationException(
+          "Table '" + snapshot.getTableName() + "' doesn't exist", snapshot);
+    }
+    long ttl = snapshot.getTtl();
+    cluster.run(
+        snapshot.getTableName(),
+        table ->
+            ttl <= 0 || ttl > LONGEST_TTL_SECONDS
+                ? OperationRequest.createSnapshot(table, name)
+                : OperationRequest.createSnapshot(
+                    table, name, Instant.now().plus(ttl, ChronoUnit.SECONDS)));
+  }
+
+  public boolean isSnapshotFinished(SnapshotDescription snapshot) throws IOException {
+    return cluster
+            .ask(admin -> admin.snapshot(snapshot.getName()))
+            .orElseThrow(
+                () ->
+                    new UnknownSnapshotException(
+                        "Snapshot '" + snapshot.getName() + "' is not known"))
+            .getState()
+        != SnapshotSummary.State.TAKING;
+  }
+
+  public void cloneSnapshot(
+      String snapshot, TableName table, boolean restoresAcl, @Nullable String fileTracker)
+      throws IOException {
+    refuseAcl(restoresAcl);
+    if (find(snapshot).isEmpty()) {
+      throw new SnapshotDoesNotExistException(new SnapshotDescription(snapshot));
+    }
+    namespaces.getNamespaceDescriptor(table.getNamespaceAsString());
+    cluster.run(table, name -> OperationRequest.cloneTable(snapshot, name));
+  }
+
+  public void restoreSnapshot(String snapshot) throws IOException {
+    restoreSnapshot(snapshot, false, false);
+  }
+
+  /** A restore is whole or not at all, so it needs no snapshot to fall back on. */
+  public void restoreSnapshot(String snapshot, boolean takesFailSafe, boolean restoresAcl)
+      throws IOException {
+    refuseAcl(restoresAcl);
+    TableName table =
+        find(snapshot)
+            .orElseThrow(
+                () ->
+                    new RestoreSnapshotException(
+                        "Unable to find the table name for snapshot=" + snapshot))
+            .getTableName();
+    if (cluster.tables().containsKey(table)) {
+      cluster.requireDisabled(table);
+      cluster.run(table, name -> OperationRequest.restoreSnapshot(snapshot));
+    } else {
+      cloneSnapshot(snapshot, table, false, null);
+    }
+  }
+
+  private static void refuseAcl(boolean isAsked) throws IOException {
+    if (isAsked) {
+      throw Failures.refusal("restoring ACLs");
+    }
+  }
+
+  public List<SnapshotDescription> listSnapshots() throws IOException {
+    return listSnapshots(ANY);
+  }
+
+  public List<SnapshotDescription> listSnapshots(Pattern names) throws IOException {
+    return listTableSnapshots(ANY, names);
+  }
+
+  public List<SnapshotDescription> listTableSnapshots(Pattern tables) throws IOException {
+    return listTableSnapshots(tables, ANY);
+  }
+
+  public List<SnapshotDescription> listTableSnapshots(Pattern tables, Pattern names)
+      throws IOException {
+    List<SnapshotDescription> found = new ArrayList<>();
+    for (SnapshotSummary snapshot : cluster.ask(Admin::snapshots)) {
+      describe(snapshot)
+          .filter(
+              it ->
+                  names.matcher(it.getName()).matches()
+                      && tables.matcher(it.getTableNameAsString()).matches())
+          .ifPresent(found::add);
+    }
+    return found;
+  }
+
+  public void deleteSnapshot(String snapshot) throws IOException {
+    if (find(snapshot).isEmpty()) {
+      throw new SnapshotDoesNotExistException(new SnapshotDescription(snapshot));
+    }
+    cluster.ask(admin -> admin.run(OperationRequest.deleteSnapshot(snapshot)));
+  }
+
+  public void deleteSnapshots() throws IOException {
+    deleteSnapshots(ANY);
+  }
+
+  public void deleteSnapshots(Pattern names) throws IOException {
+    deleteTableSnapshots(ANY, names);
+  }
+
+  public void deleteTableSnapshots(Pattern tables) throws IOException {
+    deleteTableSnapshots(tables, ANY);
+  }
+
+  public void deleteTableSnapshots(Pattern tables, Pattern names) throws IOException {
+    for (SnapshotDescription snapshot : listTableSnapshots(tables, names)) {
+      deleteSnapshot(snapshot.getName());
+    }
+  }
+
+  private Optional<SnapshotDescription> find(String name) throws IOException {
+    return cluster.ask(admin -> admin.snapshot(name)).flatMap(SnapshotCalls::describe);
+  }
+
+  private static Optional<SnapshotDescription> describe(SnapshotSummary snapshot) {
+    if (snapshot.getOrigin() != SnapshotOrigin.OPERATOR
+        || snapshot.getState() == SnapshotSummary.State.TAKING) {
+      return Optional.empty();
+    }
+    long created = snapshot.getCreatedMicros();
+    long expires = snapshot.getExpiresMicros();
+    Map<String, Object> properties =
+        Map.of("TTL", expires == 0 ? 0 : Math.max(Math.round((expires - created) / 1e6), 1));
+    return Cluster.nameOf(snapshot.getTable())
+        .map(
+            table ->
+                new SnapshotDescription(
+                    snapshot.getName(),
+                    table,
+                    SnapshotType.FLUSH,
+                    null,
+                    created / 1_000,
+                    2,
+                    properties));
+  }
+}

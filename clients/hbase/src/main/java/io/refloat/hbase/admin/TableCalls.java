@@ -1,0 +1,283 @@
+package io.refloat.hbase.admin;
+
+import com.google.protobuf.ByteString;
+import io.refloat.client.Admin;
+import io.refloat.client.Family;
+import io.refloat.client.FamilyChange;
+import io.refloat.client.OperationRequest;
+import io.refloat.client.ShardInfo;
+import io.refloat.client.TableInfo;
+import io.refloat.protocol.table.FamilySchema;
+import io.refloat.protocol.table.Granularity;
+import io.refloat.protocol.table.TableSchema;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiPredicate;
+import java.util.regex.Pattern;
+import org.apache.hadoop.hbase.InvalidFamilyOperationException;
+import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.ColumnFamilyDescriptor;
+import org.apache.hadoop.hbase.client.TableDescriptor;
+import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
+import org.apache.hadoop.hbase.util.Bytes;
+import org.jspecify.annotations.Nullable;
+
+/** Creating, changing, listing and deleting tables. See {@link Admins} for how these are called. */
+final class TableCalls {
+  private final Cluster cluster;
+  private final NamespaceCalls namespaces;
+
+  TableCalls(Cluster cluster, NamespaceCalls namespaces) {
+    this.cluster = cluster;
+    this.namespaces = namespaces;
+  }
+
+  public void createTable(TableDescriptor table) throws IOException {
+    create(table, List.of());
+  }
+
+  public void createTable(TableDescriptor table, byte @Nullable [][] splitKeys) throws IOException {
+    List<ByteString> keys =
+        splitKeys == null ? List.of() : Arrays.stream(splitKeys).map(ByteString::copyFrom).toList();
+    if (keys.contains(ByteString.EMPTY) || keys.stream().distinct().count() < keys.size()) {
+      throw new IllegalArgumentException("split keys must be unique, and not empty");
+    }
+    create(table, keys);
+  }
+
+  public void createTable(TableDescriptor table, byte[] firstEnd, byte[] lastStart, int regions)
+      throws IOException {
+    if (regions < 3 || Bytes.compareTo(firstEnd, lastStart) >= 0) {
+      throw new IllegalArgumentException(
+          "give at least three regions, and a start key below the end key");
+    }
+    byte[][] keys =
+        regions == 3
+            ? new byte[][] {firstEnd, lastStart}
+            : Bytes.split(firstEnd, lastStart, regions - 3);
+    if (keys == null || keys.length != regions - 1) {
+      throw new IllegalArgumentException("Unable to split key range into enough regions");
+    }
+    createTable(table, keys);
+  }
+
+  private void create(TableDescriptor table, List<ByteString> splitKeys) throws IOException {
+    List<Family> families = Descriptors.familiesOf(table);
+    namespaces.getNamespaceDescriptor(table.getTableName().getNamespaceAsString());
+    cluster.run(
+        table.getTableName(),
+        name ->
+            OperationRequest.createTable(name, families, splitKeys, Granularity.MILLIS)
+                .withReadOnly(table.isReadOnly())
+                .withAttributes(Descriptors.attributesOf(table)));
+  }
+
+  public void cloneTableSchema(TableName source, TableName copy, boolean keepsSplits)
+      throws IOException {
+    List<ShardInfo> shards = keepsSplits ? cluster.ask(source, Admin::shards) : List.of();
+    create(
+        TableDescriptorBuilder.copy(copy, getDescriptor(source)),
+        shards.stream().skip(1).map(ShardInfo::start).toList());
+  }
+
+  public TableDescriptor getDescriptor(TableName table) throws IOException {
+    return Descriptors.of(table, cluster.table(table));
+  }
+
+  public void modifyTable(TableDescriptor table, boolean reopensRegions) throws IOException {
+    List<Family> families = Descriptors.familiesOf(table);
+    TableSchema seen = cluster.ask(table.getTableName(), Admin::schema);
+    List<String> dropped =
+        seen.getFamiliesList().stream()
+            .map(FamilySchema::getName)
+            .filter(family -> !table.hasColumnFamily(Bytes.toBytes(family)))
+            .toList();
+    cluster.run(
+        table.getTableName(),
+        name ->
+            OperationRequest.alterTable(name, families, dropped)
+                .keepingTo(seen)
+                .withReadOnly(table.isReadOnly())
+                .withAttributes(Descriptors.attributesOf(table))
+                .withAttributes(Descriptors.removing(dropped)));
+  }
+
+  public void addColumnFamily(TableName table, ColumnFamilyDescriptor family) throws IOException {
+    requireFamily(cluster.table(table), family.getNameAsString(), false);
+    change(table, FamilyChange.adding(Descriptors.familyOf(family)), family);
+  }
+
+  public void modifyColumnFamily(TableName table, ColumnFamilyDescriptor family)
+      throws IOException {
+    requireFamily(cluster.table(table), family.getNameAsString(), true);
+    change(table, FamilyChange.updating(Descriptors.familyOf(family)), family);
+  }
+
+  private void change(TableName table, FamilyChange change, ColumnFamilyDescriptor family)
+      throws IOException {
+    cluster.run(
+        table,
+        name ->
+            OperationRequest.changeFamilies(name, List.of(change), List.of())
+                .withAttributes(Descriptors.attributesOf(family)));
+  }
+
+  public void deleteColumnFamily(TableName table, byte[] family) throws IOException {
+    TableInfo info = cluster.table(table);
+    List<String> dropped = List.of(Bytes.toString(family));
+    requireFamily(info, dropped.get(0), true);
+    if (info.families().size() == 1) {
+      throw new InvalidFamilyOperationException(
+          "Family '"
+              + dropped.get(0)
+              + "' is the only column family in the table, so it cannot be deleted");
+    }
+    cluster.run(
+        table,
+        name ->
+            OperationRequest.alterTable(name, List.of(), dropped)
+                .withAttributes(Descriptors.removing(dropped)));
+  }
+
+  private static void requireFamily(TableInfo table, String family, boolean exists)
+      throws IOException {
+    if (table.families().stream().anyMatch(it -> it.name().equals(family)) != exists) {
+      throw new InvalidFamilyOperationException(
+          "Family '" + family + (exists ? "' does not exist" : "' already exists"));
+    }
+  }
+
+  public void disableTable(TableName table) throws IOException {
+    cluster.requireEnabled(table);
+    cluster.run(table, OperationRequest::disableTable);
+  }
+
+  public void enableTable(TableName table) throws IOException {
+    cluster.requireDisabled(table);
+    cluster.run(table, OperationRequest::enableTable);
+  }
+
+  public void deleteTable(TableName table) throws IOException {
+    cluster.requireDisabled(table);
+    cluster.run(table, OperationRequest::dropTable);
+  }
+
+  /** The shards always stay. The cluster merges those that it has made itself. */
+  public void truncateTable(TableName table, boolean keepsSplits) throws IOException {
+    cluster.requireDisabled(table);
+    cluster.run(table, OperationRequest::truncateTable);
+    cluster.run(table, OperationRequest::enableTable);
+  }
+
+  public boolean tableExists(TableName table) throws IOException {
+    return cluster.tables().containsKey(table);
+  }
+
+  public boolean isTableDisabled(TableName table) throws IOException {
+    return cluster.table(table).settings().disabled();
+  }
+
+  public boolean isTableEnabled(TableName table) throws IOException {
+    return !isTableDisabled(table);
+  }
+
+  public boolean isTableAvailable(TableName table) throws IOException {
+    return listTableNamesByState(true).contains(table)
+        && cluster.ask(table, Admin::shards).stream().allMatch(shard -> shard.server() != null);
+  }
+
+  public boolean isTableAvailable(TableName table, byte[][] splitKeys) throws IOException {
+    return isTableAvailable(table)
+        && cluster.ask(table, Admin::shards).stream()
+            .map(ShardInfo::start)
+            .toList()
+            .containsAll(Arrays.stream(splitKeys).map(ByteString::copyFrom).toList());
+  }
+
+  public List<TableName> listTableNames() throws IOException {
+    return new ArrayList<>(cluster.tables().keySet());
+  }
+
+  /** There are no system tables to add. */
+  public List<TableName> listTableNames(boolean withSystemTables) throws IOException {
+    return listTableNames();
+  }
+
+  public List<TableName> listTableNames(@Nullable Pattern pattern, boolean withSystemTables)
+      throws IOException {
+    return names((name, table) -> matches(pattern, name));
+  }
+
+  public List<TableName> listTableNamesByState(boolean enabled) throws IOException {
+    return names((name, table) -> table.settings().disabled() != enabled);
+  }
+
+  public List<TableName> listTableNamesByNamespace(String namespace) throws IOException {
+    namespaces.getNamespaceDescriptor(namespace);
+    return names((name, table) -> name.getNamespaceAsString().equals(namespace));
+  }
+
+  public List<TableDescriptor> listTableDescriptors() throws IOException {
+    return descriptors((name, table) -> true);
+  }
+
+  public List<TableDescriptor> listTableDescriptors(boolean withSystemTables) throws IOException {
+    return listTableDescriptors();
+  }
+
+  public List<TableDescriptor> listTableDescriptors(
+      @Nullable Pattern pattern, boolean withSystemTables) throws IOException {
+    return descriptors((name, table) -> matches(pattern, name));
+  }
+
+  public List<TableDescriptor> listTableDescriptors(@Nullable List<TableName> wanted)
+      throws IOException {
+    return descriptors(
+        (name, table) -> wanted == null || wanted.isEmpty() || wanted.contains(name));
+  }
+
+  public List<TableDescriptor> listTableDescriptorsByState(boolean enabled) throws IOException {
+    return descriptors((name, table) -> table.settings().disabled() != enabled);
+  }
+
+  public List<TableDescriptor> listTableDescriptorsByNamespace(String namespace)
+      throws IOException {
+    namespaces.getNamespaceDescriptor(namespace);
+    return descriptors((name, table) -> name.getNamespaceAsString().equals(namespace));
+  }
+
+  public List<TableDescriptor> listTableDescriptorsByNamespace(byte[] namespace)
+      throws IOException {
+    return listTableDescriptorsByNamespace(Bytes.toString(namespace));
+  }
+
+  /** As in HBase, a table of the default namespace also matches with that before its name. */
+  private static boolean matches(@Nullable Pattern pattern, TableName name) {
+    return pattern == null
+        || pattern.matcher(name.getNameAsString()).matches()
+        || pattern.matcher(name.getNameWithNamespaceInclAsString()).matches();
+  }
+
+  private List<TableName> names(BiPredicate<TableName, TableInfo> wanted) throws IOException {
+    return new ArrayList<>(tables(wanted).keySet());
+  }
+
+  private List<TableDescriptor> descriptors(BiPredicate<TableName, TableInfo> wanted)
+      throws IOException {
+    List<TableDescriptor> descriptors = new ArrayList<>();
+    for (Map.Entry<TableName, TableInfo> table : tables(wanted).entrySet()) {
+      descriptors.add(Descriptors.of(table.getKey(), table.getValue()));
+    }
+    return descriptors;
+  }
+
+  private Map<TableName, TableInfo> tables(BiPredicate<TableName, TableInfo> wanted)
+      throws IOException {
+    Map<TableName, TableInfo> tables = cluster.tables();
+    tables.entrySet().removeIf(it -> !wanted.test(it.getKey(), it.getValue()));
+    return tables;
+  }
+}
