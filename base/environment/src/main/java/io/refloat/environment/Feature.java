@@ -30,7 +30,22 @@ public enum Feature {
   /** Tables that are disabled or read-only, or have attributes. */
   TABLE_SETTINGS(11),
 
-// Changes, conditions and filters
+  // Changes, conditions and filters
+
+  /** Tombstones that hide a range of time. */
+  DELETES_BY_TIME(11),
+
+  /** Tables that store milliseconds, and requests that count in them. */
+  MILLISECOND_UNIT(11),
+
+  /** A change whose increments each add a version. */
+  ADDED_VERSIONS(11),
+
+  /** Appends, and outcomes that have values or say that those were too large. */
+  APPENDS(11),
+
+  /** Comparisons with a column's value, in conditions and in reads. */
+  COLUMN_TESTS(11),
 
 // Clients' calls
 

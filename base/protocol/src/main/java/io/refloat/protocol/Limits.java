@@ -15,6 +15,12 @@ public final class Limits {
 
   public static final int MAX_MUTATIONS_PER_CHANGE = 100_000;
 
+  /** Of all the values that one change returns. Its shard remembers them for retries. */
+  public static final int MAX_RETURNED_BYTES = 256 << 10;
+
+  /** The tests of columns in one get or scan. */
+  public static final int MAX_COLUMN_TESTS = 16;
+
   /** The changes or gets in one call to a server. */
   public static final int MAX_BATCH_ITEMS = 100_000;
 

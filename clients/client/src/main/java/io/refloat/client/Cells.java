@@ -1,7 +1,9 @@
 package io.refloat.client;
 
 import com.google.protobuf.ByteString;
+import io.refloat.protocol.Limits;
 import io.refloat.protocol.data.Selection;
+import org.jspecify.annotations.Nullable;
 
 /** Which cells of a row to read. Immutable: each method returns a changed copy. */
 public final class Cells {
@@ -134,9 +136,39 @@ public final class Cells {
     return new Cells(selection.toBuilder().setFromMicros(fromMicros).clearUntilMicros().build());
   }
 
+  /**
+   * Counts its range of time, those of its tests, and the timestamps of the cells that come back in
+   * milliseconds. A table of microseconds refuses that. It needs cluster version 11.
+   */
+  public Cells inMillis() {
+    return new Cells(selection.toBuilder().setInMillis(true).build());
+  }
+
+  /**
+   * Nothing of a row that fails this test, or any given before. The tested column need not be
+   * selected, and nothing else here applies to it. A row that comes in pieces is tested for its
+   * first.
+   */
+  public Cells inRowsPassing(ColumnTest test) {
+    if (selection.getTestsCount() == Limits.MAX_COLUMN_TESTS) {
+      throw RefloatException.invalid("a read has at most " + Limits.MAX_COLUMN_TESTS + " tests");
+    }
+    return new Cells(selection.toBuilder().addTests(test.message).build());
+  }
+
   /** Asks for {@link Cell#picked}, which a copy needs for {@link RowChange#putPicked}. */
   public Cells tellPicked() {
     return new Cells(selection.toBuilder().setTellPicked(true).build());
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Cells cells && selection.equals(cells.selection);
+  }
+
+  @Override
+  public int hashCode() {
+    return selection.hashCode();
   }
 
   private static void requireAscending(ByteString from, ByteString until, String what) {

@@ -135,7 +135,10 @@ public class RefloatException extends RuntimeException {
       boolean lacksFamily =
           given.reason() == RequestFailure.Reason.NO_SUCH_FAMILY
               || given.reason() == RequestFailure.Reason.FAMILY_DROPPED;
-      if (lacksFamily && !changes) {
+      if (given.reason() == RequestFailure.Reason.TOO_LARGE) {
+        return new ValueTooLargeException(String.valueOf(given.getMessage()));
+      }
+      if (lacksFamily && !given.mayHaveApplied()) {
         return new MissingFamilyException(
             codeOf(given.reason()), String.valueOf(given.getMessage()));
       }
@@ -230,7 +233,7 @@ public class RefloatException extends RuntimeException {
 
   private static Code codeOf(RequestFailure.Reason reason) {
     return switch (reason) {
-      case INVALID, NO_SUCH_FAMILY -> Code.INVALID;
+      case INVALID, NO_SUCH_FAMILY, TOO_LARGE -> Code.INVALID;
       case NO_SUCH_TABLE -> Code.NOT_FOUND;
       case TIMED_OUT -> Code.TIMED_OUT;
       case STORAGE_FULL -> Code.STORAGE_FULL;

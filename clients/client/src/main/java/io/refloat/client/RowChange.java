@@ -4,9 +4,11 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.refloat.protocol.CellsDigest;
 import io.refloat.protocol.Limits;
+import io.refloat.protocol.data.Append;
 import io.refloat.protocol.data.Change;
 import io.refloat.protocol.data.Column;
 import io.refloat.protocol.data.Condition;
+import io.refloat.protocol.data.DeleteTimes;
 import io.refloat.protocol.data.Increment;
 import io.refloat.protocol.data.Mutation;
 import io.refloat.protocol.data.Put;
@@ -108,6 +110,37 @@ public final class RowChange {
     return add(Mutation.newBuilder().setIncrement(increment));
   }
 
+  /**
+   * Adds bytes to the end of the newest value, and is stamped as an increment is. A missing cell
+   * counts as empty. If the values that the change makes so have over 10 MB together, it fails with
+   * a {@link ValueTooLargeException}. It needs cluster version 11.
+   */
+  public RowChange append(String family, ByteString qualifier, ByteString suffix) {
+    var append =
+        Append.newBuilder().setColumn(column(family, qualifier)).setSuffix(checkedValue(suffix));
+    return add(Mutation.newBuilder().setAppend(append));
+  }
+
+  /**
+   * Has each increment, append and {@link #putNewest} go above the stored newest version, and never
+   * replace it. In a table of milliseconds, a column that gets over 1,000 a second then runs ahead
+   * of the time, as in HBase. It needs cluster version 11.
+   */
+  public RowChange addingVersions() {
+    change.setAddsVersions(true);
+    return this;
+  }
+
+  /**
+   * Counts every timestamp that the change gives or returns in milliseconds, whatever a parameter's
+   * name says. {@link Cells} in a condition have their own unit. A table of microseconds refuses
+   * it. It needs cluster version 11.
+   */
+  public RowChange inMillis() {
+    change.setInMillis(true);
+    return this;
+  }
+
   /** Adds a version that is the newest, even if another has a timestamp in the future. */
   public RowChange putNewest(String family, ByteString qualifier, ByteString value) {
     return add(Mutation.newBuilder().setPutNewest(putOf(family, qualifier, value)));
@@ -167,6 +200,15 @@ public final class RowChange {
     return add(Mutation.newBuilder().setReadTimestamp(column(family, qualifier)));
   }
 
+  /**
+   * Adds one to the result's {@linkplain WriteResult#values values}: that of the cell's newest
+   * version, as the mutations so far have left it, or an empty one. If they have over 256 KB
+   * together, the change fails with a {@link ValueTooLargeException}. It needs cluster version 11.
+   */
+  public RowChange readValue(String family, ByteString qualifier) {
+    return add(Mutation.newBuilder().setReadValue(column(family, qualifier)));
+  }
+
   /** Deletes every version of a cell. */
   public RowChange deleteColumn(String family, ByteString qualifier) {
     return add(Mutation.newBuilder().setDeleteColumn(column(family, qualifier)));
@@ -178,6 +220,45 @@ public final class RowChange {
 
   public RowChange deleteRow() {
     return add(Mutation.newBuilder().setDeleteRow(true));
+  }
+
+  /**
+   * Deletes the versions in a range of time. One that was past the family's limit does not take
+   * their place. No increment, append or read of the column may follow in this change. It needs
+   * cluster version 11, as do the other deletes by time.
+   */
+  public RowChange deleteColumn(String family, ByteString qualifier, Times times) {
+    return add(times.toDelete().setFamily(family).setQualifier(checkedQualifier(qualifier)));
+  }
+
+  public RowChange deleteFamily(String family, Times times) {
+    return add(times.toDelete().setFamily(family));
+  }
+
+  public RowChange deleteRow(Times times) {
+    return add(times.toDelete());
+  }
+
+  /**
+   * Deletes at the timestamp of the newest version that the column had before this change, if it
+   * had any. A second call for the column takes the second newest, and so on.
+   */
+  public RowChange deleteNewestVersion(String family, ByteString qualifier) {
+    return add(Mutation.newBuilder().setDeleteNewest(column(family, qualifier)));
+  }
+
+  /** Makes the whole change depend on the row passing a test. */
+  public RowChange onlyIf(ColumnTest test) {
+    return when(Condition.newBuilder().setTest(test.message));
+  }
+
+  /**
+   * Has puts with no timestamp take that of the version which the change {@linkplain
+   * #onlyIf(ColumnTest) tests}, if that lies in the future.
+   */
+  public RowChange notBeforeTestedCell() {
+    change.setNotBeforeTested(true);
+    return this;
   }
 
   /** Makes the whole change depend on the newest version of a cell having this value. */
@@ -226,7 +307,7 @@ public final class RowChange {
   public static void checkCell(ByteString row, ByteString qualifier, ByteString value) {
     checkedKey(row);
     checkedQualifier(qualifier);
-    checkSize("a value", value.size(), Limits.MAX_VALUE_BYTES);
+    checkedValue(value);
   }
 
   /** Returns the timestamp, or throws {@code INVALID} if such a table cannot hold it. */
@@ -234,7 +315,7 @@ public final class RowChange {
     if (micros < 0) {
       throw RefloatException.invalid("a timestamp cannot be negative: " + micros);
     }
-    if (granularity == Granularity.MILLIS && micros % 1_000 != 0) {
+    if (granularity != Granularity.MICROS && micros % 1_000 != 0) {
       throw RefloatException.invalid(
           "the table's granularity is milliseconds, so a timestamp must be a multiple of 1000");
     }
@@ -261,6 +342,10 @@ public final class RowChange {
     return this;
   }
 
+  private RowChange add(DeleteTimes.Builder delete) {
+    return add(Mutation.newBuilder().setDeleteTimes(delete));
+  }
+
   private RowChange add(Put.Builder put, Put.TimestampUse use) {
     return add(Mutation.newBuilder().setPut(put.setTimestampUse(use)));
   }
@@ -281,11 +366,15 @@ public final class RowChange {
   }
 
   private static Put.Builder putOf(String family, ByteString qualifier, ByteString value) {
-    checkSize("a value", value.size(), Limits.MAX_VALUE_BYTES);
     return Put.newBuilder()
         .setFamily(family)
         .setQualifier(checkedQualifier(qualifier))
-        .setValue(value);
+        .setValue(checkedValue(value));
+  }
+
+  static ByteString checkedValue(ByteString value) {
+    checkSize("a value", value.size(), Limits.MAX_VALUE_BYTES);
+    return value;
   }
 
   private static ByteString checkedQualifier(ByteString qualifier) {

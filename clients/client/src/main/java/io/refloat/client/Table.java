@@ -359,8 +359,11 @@ public final class Table {
   }
 
   private static WriteResult resultOf(Outcome outcome) {
-    return !outcome.getConditionNotMet() && outcome.getCountersCount() == 0
+    return !outcome.getConditionNotMet()
+            && outcome.getCountersCount() == 0
+            && outcome.getValuesCount() == 0
         ? APPLIED
-        : new WriteResult(!outcome.getConditionNotMet(), outcome.getCountersList());
+        : new WriteResult(
+            !outcome.getConditionNotMet(), outcome.getCountersList(), outcome.getValuesList());
   }
 }

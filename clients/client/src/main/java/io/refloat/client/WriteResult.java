@@ -1,5 +1,6 @@
 package io.refloat.client;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 
 /**
@@ -8,5 +9,10 @@ import java.util.List;
  * @param applied false if its condition was not met
  * @param counters the new value for each of its increments, and each timestamp that it read, in
  *     order
+ * @param values each one that it {@linkplain RowChange#readValue read}, in order
  */
-public record WriteResult(boolean applied, List<Long> counters) {}
+public record WriteResult(boolean applied, List<Long> counters, List<ByteString> values) {
+  public WriteResult(boolean applied, List<Long> counters) {
+    this(applied, counters, List.of());
+  }
+}

@@ -156,7 +156,7 @@ final class Incarnation {
             host.log(),
             shards,
             new WriteHandler(shards, host, upkeep, fenceCheck, number, process.network().version()),
-            new ReadHandler(shards, fenceCheck, process.environment()),
+            new ReadHandler(shards, fenceCheck, process.network().version(), process.environment()),
             new StorageClockCheck(
                 log,
                 settings.identity().rack(),

@@ -276,7 +276,8 @@ final class HorizonKeeper {
   private boolean isHeldUp(FamilySpec family, ClusterInstant time) {
     long due = family.oldestKeptWithoutLags(time);
     return due > family.oldestKept(time)
-        && Math.abs(due - besideLags.getOrDefault(family.id(), 0L)) > LAG_SLACK_MICROS;
+        && Math.abs(due - besideLags.getOrDefault(family.id(), 0L))
+            > family.unit().atOrAfter(LAG_SLACK_MICROS);
   }
 
   /**

@@ -126,7 +126,7 @@ final class ReadPath {
       Supplier<View> enter,
       ReadStart start,
       ReadScope scope,
-      BiFunction<View, List<CellCursor>, T> read) {
+      BiFunction<View, Supplier<List<CellCursor>>, T> read) {
     if (scope.mayWait()) {
       fetchSideBySide(start, scope);
     }
@@ -137,7 +137,8 @@ final class ReadPath {
           ReadView held = view.sources();
           try (var _ = scope.mayWait() ? count(held) : null) {
             return read.apply(
-                view, held.cursors(view.through(), needed, file -> start.cursorOf(file, scope)));
+                view,
+                () -> held.cursors(view.through(), needed, file -> start.cursorOf(file, scope)));
           } finally {
             waste.add(scope.takeDeadCells());
             held.readers().leave();
@@ -222,7 +223,7 @@ final class ReadPath {
     ReadView view = current();
     ResultRow found =
         Reads.row(
-            List.of(view.live().cursor(through)),
+            () -> List.of(view.live().cursor(through)),
             StoredCell.beforeRow(row),
             plan,
             ReadScope.MOST_BRIEF_BYTES,

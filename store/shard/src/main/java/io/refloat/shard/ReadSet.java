@@ -1,16 +1,19 @@
 package io.refloat.shard;
 
 import io.refloat.shard.TimestampPicker.Lead;
-import io.refloat.shard.edit.EditBuilder;
+import io.refloat.shard.edit.ColumnsRead;
+import io.refloat.shard.edit.RowFacts;
 import io.refloat.shard.expiry.Expiry;
 import io.refloat.shard.file.ReadScope;
 import io.refloat.shard.model.Change;
 import io.refloat.shard.model.Column;
 import io.refloat.shard.model.Condition;
+import io.refloat.shard.model.DeleteTargets;
 import io.refloat.shard.model.InvalidRequestException;
 import io.refloat.shard.model.ResultCell;
 import io.refloat.shard.model.ResultRow;
 import io.refloat.shard.model.Selection;
+import io.refloat.shard.read.DeleteSearch;
 import io.refloat.shard.read.PickedVersions;
 import io.refloat.shard.read.ReadPlan;
 import java.util.List;
@@ -25,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param newest of each column that it increments or otherwise reads
  * @param selected by its condition on cells
  * @param picked the {@link PickedVersions} that its puts in place may replace
+ * @param targets of its deletes by time
  * @param rowFloor the row's highest timestamp within the {@link Lead} that was searched, or the one
  *     just below that
  */
@@ -33,6 +37,7 @@ record ReadSet(
     List<ResultCell> newest,
     List<ResultCell> selected,
     List<ResultCell> picked,
+    DeleteTargets targets,
     long rowFloor) {
   static final long NOT_SEARCHED = Long.MAX_VALUE;
 
@@ -47,12 +52,17 @@ record ReadSet(
     return Math.clamp(2 * bytes, FIRST_LOOK_AHEAD_BYTES, MAX_BYTES_READ);
   }
 
+  RowFacts facts(LongSupplier highestTimestamp) {
+    return new RowFacts(newest, selected, picked, targets, highestTimestamp);
+  }
+
   /** Reads them, with every edit up to {@code through}, be it durable or not. */
   record Reader(ReadPath contents, LongSupplier through) {
     /** Under the shard's lock, so that the live table stays the same. */
     ReadSet read(Change change, Expiry expiry, @Nullable Lead lead, ReadScope scope) {
       if (lead == null && change.isBlind()) {
-        return new ReadSet(expiry, List.of(), List.of(), List.of(), NOT_SEARCHED);
+        return new ReadSet(
+            expiry, List.of(), List.of(), List.of(), DeleteTargets.NONE, NOT_SEARCHED);
       }
       return read(change, expiry, lead, true, scope);
     }
@@ -70,6 +80,7 @@ record ReadSet(
           newest,
           selected,
           picked(change, expiry, scope),
+          targets(change, expiry, scope),
           rowFloor(change.row(), expiry, lead, scope));
     }
 
@@ -95,6 +106,7 @@ record ReadSet(
                   newest,
                   row.cells(),
                   picked(change, expiry, scope),
+                  targets(change, expiry, scope),
                   rowFloor(change.row(), expiry, lead, scope));
           return new Early(read, selection, row.more(), Set.of());
         }
@@ -124,9 +136,9 @@ record ReadSet(
     private List<ResultCell> newest(
         Change change, Expiry expiry, boolean isLocked, ReadScope scope) {
       List<ResultCell> dated =
-          newest(change, EditBuilder.columnsDated(change), false, expiry, isLocked, scope);
+          newest(change, ColumnsRead.withoutValues(change), false, expiry, isLocked, scope);
       List<ResultCell> whole =
-          newest(change, EditBuilder.columnsRead(change), true, expiry, isLocked, scope);
+          newest(change, ColumnsRead.withValues(change), true, expiry, isLocked, scope);
       return dated.isEmpty() ? whole : ReadView.plus(dated, whole);
     }
 
@@ -140,7 +152,7 @@ record ReadSet(
       if (columns.isEmpty()) {
         return List.of();
       }
-      var selection = new Selection(List.of(), columns, 1, 0, 0, 0);
+      var selection = new Selection(List.of(), columns, 1, 0, 0, 0).in(expiry.schema().unit());
       var plan = new ReadPlan(withValues ? selection : selection.withAllCellsButNoValues(), expiry);
       if (isLocked) {
         List<ResultCell> live =
@@ -151,7 +163,11 @@ record ReadSet(
         }
         scope.dropResult();
       }
-      return cells(change, plan, scope, "the cells to increment are too large to be counters");
+      return cells(
+          change,
+          plan,
+          scope,
+          "the cells to increment are too large to be counters, or those to read too large");
     }
 
     private List<ResultCell> picked(Change change, Expiry expiry, ReadScope scope) {
@@ -165,7 +181,7 @@ record ReadSet(
               () -> contents.enter(through),
               start,
               scope,
-              (_, cursors) -> versions.read(cursors, start.key(), scope));
+              (_, cursors) -> versions.read(cursors.get(), start.key(), scope));
       if (!versions.needsWalk()) {
         return found;
       }
@@ -173,7 +189,20 @@ record ReadSet(
           () -> contents.enter(through),
           start,
           scope,
-          (_, cursors) -> versions.walk(cursors, start.key(), scope));
+          (_, cursors) -> versions.walk(cursors.get(), start.key(), scope));
+    }
+
+    private DeleteTargets targets(Change change, Expiry expiry, ReadScope scope) {
+      DeleteSearch search = DeleteSearch.of(change, expiry);
+      if (search == null) {
+        return DeleteTargets.NONE;
+      }
+      ReadStart start = ReadStart.ofRow(change.row());
+      return contents.read(
+          () -> contents.enter(through),
+          start,
+          scope,
+          (_, cursors) -> search.read(cursors.get(), start.key(), scope));
     }
 
     private List<ResultCell> cells(
@@ -212,8 +241,10 @@ record ReadSet(
               spared.test(it)
                   && !present.hidesByTime(
                       present.schema().named(it.column().family()), it.timestampMicros());
+      Predicate<ResultCell> keptOfSelected =
+          it -> kept.test(it.convert(selection.unit(), present.schema().unit()));
       FirstCells selected =
-          FirstCells.of(read.selected().stream().filter(kept).toList(), selection);
+          FirstCells.of(read.selected().stream().filter(keptOfSelected).toList(), selection);
       return (mayHaveMore && !selected.full())
               || !selected.fullFamilies().containsAll(familiesWithMore)
           ? null
@@ -222,6 +253,7 @@ record ReadSet(
               read.newest().stream().filter(kept).toList(),
               selected.cells(),
               read.picked().stream().filter(spared).toList(),
+              read.targets(),
               read.rowFloor());
     }
   }

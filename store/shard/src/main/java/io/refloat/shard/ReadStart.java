@@ -8,6 +8,8 @@ import io.refloat.shard.file.ReadScope;
 import io.refloat.shard.file.SortedFile;
 import io.refloat.shard.model.KeyRange;
 import io.refloat.shard.model.ScanSpec;
+import io.refloat.shard.model.Schema;
+import io.refloat.shard.model.Selection;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,12 +23,14 @@ record ReadStart(StoredCell key, @Nullable KeyRange scanned, CellDemand demand) 
     return new ReadStart(StoredCell.beforeRow(row), null, CellDemand.ALL);
   }
 
-  static ReadStart ofScan(ScanSpec scan) {
+  static ReadStart ofScan(ScanSpec scan, Schema schema) {
     KeyRange range = scan.range();
+    Selection selection = scan.selection();
+    long from = selection.tests().isEmpty() ? selection.timesIn(schema).first() : 0;
     return new ReadStart(
         scan.reversed() ? StoredCell.atEndOf(range) : StoredCell.beforeRow(range.start()),
         range,
-        new CellDemand(CellDemand.ALL.families(), scan.selection().fromMicros()));
+        new CellDemand(CellDemand.ALL.families(), from));
   }
 
   /** May have to read the file's filter. */

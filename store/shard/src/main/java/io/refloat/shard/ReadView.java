@@ -84,22 +84,28 @@ record ReadView(
     return cursors;
   }
 
+  /** No put is above this. Only for the shard's writer. */
+  long highestPutTimestamp() {
+    return Math.max(live.highestPutTimestamp(), highestOutsideTheLiveTable());
+  }
+
   /** Whether it is known that no put outside the live table has this timestamp or a higher one. */
   boolean isAboveAllButTheLiveTable(long timestamp) {
-    if (!unflushed.frozen().isEmpty() || !inherited.tables().isEmpty()) {
-      return false;
+    return highestOutsideTheLiveTable() < timestamp;
+  }
+
+  private long highestOutsideTheLiveTable() {
+    long highest = inherited.tables().isEmpty() ? -1 : Long.MAX_VALUE;
+    for (ImmutableMemtables.Frozen frozen : unflushed.frozen()) {
+      highest = Math.max(highest, frozen.table().highestPutTimestamp());
     }
     for (SortedRun run : unflushed.runs()) {
-      if (run.cells().highestPutTimestamp() >= timestamp) {
-        return false;
-      }
+      highest = Math.max(highest, run.cells().highestPutTimestamp());
     }
     for (SortedFile file : stored()) {
-      if (file.highestPutTimestamp() >= timestamp) {
-        return false;
-      }
+      highest = Math.max(highest, file.highestPutTimestamp());
     }
-    return true;
+    return highest;
   }
 
   long heapBytes() {

@@ -172,7 +172,7 @@ public final class Shard {
     Page page =
         contents.read(
             instant::choose,
-            ReadStart.ofScan(scan),
+            ReadStart.ofScan(scan, host.schema()),
             scope,
             (view, cursors) -> {
               ReadPlan plan = instant.plan(horizons).cuttingColumns(scan.cutsColumns());

@@ -20,10 +20,12 @@ import io.refloat.shard.model.InvalidRequestException;
 import io.refloat.shard.model.KeyRange;
 import io.refloat.shard.model.LoadTimestamp;
 import io.refloat.shard.model.Outcome;
+import io.refloat.storage.LogWriter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +57,9 @@ final class WritePath {
   /** Counted from the present. That may fall back, so the stamp after the horizon is taken too. */
   private static final long MAX_STAMP_LEAD = 1L << 62;
 
+  /** So that it fits into an entry of the log. */
+  private static final int MOST_EDIT_BYTES = LogWriter.MAX_ENTRY_BYTES - (2 << 20);
+
   /** Some tens of microseconds. */
   private static final int SPINS = 2_000;
 
@@ -66,6 +71,7 @@ final class WritePath {
   private final InFlightEdits inFlight;
   private final ReadSet.Reader reader;
   private final HorizonKeeper horizons;
+  private final LongSupplier highestTimestamp;
 
   // The lock guards the rest. What is volatile is also read without it.
   private final Lock lock = new ReentrantLock();
@@ -96,6 +102,7 @@ final class WritePath {
     this.contents = contents;
     this.inFlight = inFlight;
     this.reader = new ReadSet.Reader(contents, this::lastCounter);
+    this.highestTimestamp = () -> contents.current().highestPutTimestamp();
     this.history = history;
     this.timestamps = new TimestampPicker(history);
     this.judged = new JudgedChanges(schema, inFlight, lock);
@@ -231,12 +238,12 @@ final class WritePath {
       }
       check(change);
       Outcome known = history.recall(change.id());
-      if (known instanceof Outcome.Applied(List<Long> counters)
-          && counters.size() > change.mutations().size()) {
+      if (known instanceof Outcome.Applied applied && !change.mayHaveHad(applied)) {
         // Not a retry. A batch of such changes would get a reply far larger than was paid for.
         throw new InvalidRequestException("the change has the number of a different change");
       }
       if (known instanceof Outcome.Decided) {
+        noteValues(known, scope);
         // The first attempt may be in flight. It is durable once the newest edit is.
         return onceDurable(known);
       }
@@ -246,10 +253,12 @@ final class WritePath {
       // Asked under the lock, so that allDurable covers every change that an older schema let in.
       Access access = host.schema().access();
       return access == Access.READ_WRITE
-          ? log(change, source)
+          ? log(change, source, scope)
           : CompletableFuture.completedFuture(new Outcome.Barred(access));
     } catch (InvalidRequestException e) {
-      return CompletableFuture.completedFuture(new Outcome.Invalid(requireNonNull(e.getMessage())));
+      boolean lacksFamily = e instanceof InvalidRequestException.NoSuchFamilyException;
+      return CompletableFuture.completedFuture(
+          new Outcome.Invalid(requireNonNull(e.getMessage()), lacksFamily));
     } finally {
       lock.unlock();
     }
@@ -285,7 +294,7 @@ final class WritePath {
     }
   }
 
-  private CompletableFuture<Outcome> log(Change change, Source source) {
+  private CompletableFuture<Outcome> log(Change change, Source source, ReadScope scope) {
     // In this order, so that a step back is noticed before any put with a timestamp from after it.
     long now = host.stampMicros();
     history.admit(change.id(), now);
@@ -293,13 +302,17 @@ final class WritePath {
     change.requirePinnedFamilies(expiry.schema());
     ReadSet read = source.readSet(expiry, timestamps.leadToSearch(change, now));
     long timestamp = timestamps.pick(change, expiry.schema(), now, read.rowFloor());
-    var builder =
-        new EditBuilder(change, expiry, read.newest(), read.selected(), read.picked(), timestamp);
+    var builder = new EditBuilder(change, expiry, read.facts(highestTimestamp), timestamp);
     horizons.cover(expiry);
     if (builder.hasLaggingSender()) {
       horizons.noteSender(builder);
     }
     byte[] bytes = builder.encode(nextSequence());
+    if (bytes.length > MOST_EDIT_BYTES) {
+      throw new InvalidRequestException(
+          "what the change appends and deletes is too much for one change");
+    }
+    noteValues(builder.outcome(), scope);
     boolean putsExpiredCells = horizons.notePuts(builder);
     unflushedTombstones = builder.addTombstonesTo(unflushedTombstones());
     Outcome.Decided outcome = builder.outcome();
@@ -314,6 +327,12 @@ final class WritePath {
     }
     var _ = horizons.tryToCover(expiry); // an increment may have passed over one of them
     return onceDurable(outcome);
+  }
+
+  private static void noteValues(Outcome outcome, ReadScope scope) {
+    if (outcome instanceof Outcome.Applied applied) {
+      scope.noteValueBytes(applied.valueBytes());
+    }
   }
 
   /** Waits for every edit so far. */

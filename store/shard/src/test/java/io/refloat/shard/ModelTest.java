@@ -9,7 +9,6 @@ import io.refloat.shard.fixture.NaiveTable;
 import io.refloat.shard.fixture.RandomRequests;
 import io.refloat.shard.fixture.ShardRecord;
 import io.refloat.shard.fixture.TestCluster;
-import io.refloat.shard.fixture.Words;
 import io.refloat.shard.model.Change;
 import io.refloat.shard.model.ChangeId;
 import io.refloat.shard.model.FamilySpec;
@@ -23,7 +22,9 @@ import io.refloat.shard.model.ResultCell;
 import io.refloat.shard.model.ResultRow;
 import io.refloat.shard.model.RowPosition;
 import io.refloat.shard.model.ScanSpec;
+import io.refloat.shard.model.Schema;
 import io.refloat.shard.model.Selection;
+import io.refloat.shard.model.TimestampUnit;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.memory.Faults;
 import java.util.ArrayList;
@@ -37,6 +38,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -85,13 +87,45 @@ class ModelTest {
     }
   }
 
+  static LongStream fewerSeeds() {
+    return seeds().limit(seeds().count() * 2 / 5);
+  }
+
+  @ParameterizedTest
+  @MethodSource("fewerSeeds")
+  void andWithDeletesByTimeAppendsAndTestsAmidLoadsAndRestores(long seed)
+      throws InterruptedException {
+    var timestamps = Timestamps.values()[(int) (seed % Timestamps.values().length)];
+    var trial = new Trial(new SplittableRandom(seed), true, seed % 25 == 0, timestamps);
+    if (seed % 5 == 1) {
+      trial.runWithStepsBack();
+    } else {
+      trial.run(seed % 25 == 0 ? STEPS / 2 : STEPS);
+    }
+  }
+
+  /** Those of a table that gets the requests of cluster version 11, and of those requests. */
+  private enum Timestamps {
+    MICROS,
+    MILLIS,
+    ANY_MILLIS
+  }
+
+  /** The table, as it was and as it is to be restored. */
+  private record Snapshot(
+      List<ShardRecord> shards, NaiveTable model, Schema schema, FamilySpec first) {}
+
   private static final class Trial {
     private final boolean withSeries;
     private final boolean withRuns;
     private final RandomGenerator random;
     private final TestCluster cluster;
     private final RandomRequests requests;
-    private final NaiveTable model;
+    private final @Nullable Timestamps timestamps;
+
+    /** Of the requests' timestamps, in microseconds. */
+    private final int tick;
+
     private final List<HostedShard> shards = new ArrayList<>();
     private final List<Map.Entry<Change, Outcome>> answered = new ArrayList<>();
     private final Map<byte[], Long> lastPicked = new TreeMap<>(Arrays::compareUnsigned);
@@ -100,12 +134,28 @@ class ModelTest {
     private final boolean cellsExpire;
 
     private FamilySpec first;
+    private NaiveTable model;
+    private @Nullable Snapshot snapshot;
 
     Trial(RandomGenerator random, boolean withRuns) {
       this(random, withRuns, false);
     }
 
     Trial(RandomGenerator random, boolean withRuns, boolean withSeries) {
+      this(random, withRuns, withSeries, null);
+    }
+
+    Trial(
+        RandomGenerator random,
+        boolean withRuns,
+        boolean withSeries,
+        @Nullable Timestamps timestamps) {
+      this.timestamps = timestamps;
+      TimestampUnit unit =
+          timestamps == null || timestamps == Timestamps.MICROS
+              ? TimestampUnit.MICROS
+              : TimestampUnit.MILLIS;
+      tick = (int) unit.microsOf(1);
       this.withSeries = withSeries;
       this.withRuns = withRuns;
       this.random = random;
@@ -115,10 +165,10 @@ class ModelTest {
                   1 << (withSeries ? random.nextInt(9, 12) : random.nextInt(10)),
                   1 << 20,
                   random.nextInt(1, 60)));
-      requests = new RandomRequests(random, cluster);
-      model = new NaiveTable(cluster);
+      requests = new RandomRequests(random, cluster, timestamps != null, unit);
+      model = new NaiveTable(cluster, unit);
       cellsExpire = random.nextBoolean();
-      first = new FamilySpec(0, "first", 2, cellsExpire ? 300 : 0);
+      first = new FamilySpec(0, "first", 2, cellsExpire ? 300L * tick : 0);
       alter();
       shards.add(cluster.openEmpty());
     }
@@ -139,15 +189,19 @@ class ModelTest {
       for (int part = 0; part < 8; part++) {
         run(STEPS / 8);
         model.trim(first.name());
-        cluster.moveClock(-random.nextInt(300));
+        snapshot = null;
+        cluster.moveClock(-random.nextInt(300 * tick));
       }
     }
 
     private void run(int steps) throws InterruptedException {
       for (int step = 0; step < steps; step++) {
-        cluster.moveClock(random.nextInt(cellsExpire ? 0 : -3, 4));
+        cluster.moveClock(random.nextInt(cellsExpire ? 0 : -3 * tick, 4 * tick));
         if (random.nextInt(40) == 0) {
           alterLimits();
+        }
+        if (timestamps != null && random.nextInt(40) == 0) {
+          loadSnapshotOrRestore();
         }
         int dice = random.nextInt(100);
         if (dice < 50) {
@@ -164,7 +218,50 @@ class ModelTest {
           disturb(random.nextInt(shards.size()));
         }
       }
-      scan(KeyRange.ALL, Words.EVERYTHING);
+      scan(KeyRange.ALL, requests.everything());
+    }
+
+    private void loadSnapshotOrRestore() throws InterruptedException {
+      if (random.nextBoolean()) {
+        load();
+      } else if (snapshot == null || random.nextBoolean()) {
+        List<ShardRecord> records = new ArrayList<>();
+        for (HostedShard shard : shards) {
+          records.add(shard.close());
+        }
+        snapshot = new Snapshot(records, model.copy(), cluster.schema(), first);
+        reopen(records);
+      } else {
+        restore(snapshot);
+      }
+    }
+
+    private void restore(Snapshot taken) {
+      shards.forEach(HostedShard::crash);
+      cluster.adopt(taken.schema());
+      first = taken.first();
+      model = taken.model().copy();
+      answered.clear();
+      lastPicked.clear();
+      reopen(taken.shards());
+    }
+
+    private void reopen(List<ShardRecord> records) {
+      shards.clear();
+      records.forEach(it -> shards.add(open(it)));
+    }
+
+    private void load() throws InterruptedException {
+      byte[] row = requests.row();
+      ResultCell cell = requests.cell();
+      int at = shards.indexOf(shardOf(row));
+      ShardRecord closed = shards.get(at).close();
+      FamilySpec family = cluster.schema().named(cell.column().family());
+      long timestamp = cell.timestampMicros() * (timestamps == Timestamps.MILLIS ? tick : 1);
+      List<FileRef> files = new ArrayList<>(closed.files());
+      files.add(cluster.load(row, family.id(), cell.column().qualifier(), timestamp, cell.value()));
+      shards.set(at, open(new ShardRecord(closed.range(), files, closed.dead())));
+      model.load(row, cell);
     }
 
     private void disturbRuns(int at) throws InterruptedException {
@@ -209,7 +306,17 @@ class ModelTest {
     /** The third family is dropped, and another takes its place. */
     private void alter() {
       int id = 300 + (int) cluster.nextId();
-      cluster.alter(first, TestCluster.F, TestCluster.G, new FamilySpec(id, "f" + id, 2, 0));
+      int versions = timestamps != null && id % 2 == 0 ? Integer.MAX_VALUE : 2;
+      alterTo(first, TestCluster.F, TestCluster.G, new FamilySpec(id, "f" + id, versions, 0));
+    }
+
+    private void alterTo(FamilySpec... families) {
+      if (tick == 1) {
+        cluster.alter(families);
+      } else {
+        boolean isAny = timestamps == Timestamps.ANY_MILLIS;
+        cluster.alterInMillis(isAny ? TimestampUnit.MILLIS : TimestampUnit.MICROS, families);
+      }
     }
 
     /** The model deletes at once what the old limits hid. The shards do so only in rewrites. */
@@ -221,11 +328,11 @@ class ModelTest {
               first.limitsVersion(),
               first.maxVersions(),
               first.oldestKept(ClusterInstant.at(cluster.wallMicros()))));
-      long maxAge = cellsExpire && random.nextBoolean() ? random.nextInt(1, 400) : 0;
+      long maxAge = cellsExpire && random.nextBoolean() ? random.nextInt(1, 400 * tick) : 0;
       first = new FamilySpec(0, "first", random.nextInt(1, 5), maxAge, former);
       List<FamilySpec> families = new ArrayList<>(cluster.schema().families());
       families.set(0, first);
-      cluster.alter(families.toArray(FamilySpec[]::new));
+      alterTo(families.toArray(FamilySpec[]::new));
     }
 
     private void write() {
@@ -236,11 +343,11 @@ class ModelTest {
       HostedShard shard = shardOf(change.row());
       CompletableFuture<Outcome> outcome = shard.shard().write(change);
       long picked = shard.lastPickedTimestamp();
-      assertThat(picked).isGreaterThanOrEqualTo(cluster.wallMicros());
-      assertThat(picked).isGreaterThan(lastPicked.getOrDefault(change.row(), 0L));
+      assertThat(picked).isGreaterThan(cluster.wallMicros() - tick);
+      assertThat(picked).isGreaterThan(lastPicked.getOrDefault(change.row(), 0L) - (tick - 1));
       lastPicked.put(change.row(), picked);
 
-      checkGet(change.row(), Words.EVERYTHING); // not durable, so not visible
+      checkGet(change.row(), requests.everything()); // not durable, so not visible
       shard.sync();
       assertThat(outcome).isCompletedWithValue(model.apply(change, picked));
       answered.add(Map.entry(change, outcome.join()));

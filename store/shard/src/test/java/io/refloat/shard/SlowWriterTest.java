@@ -48,7 +48,9 @@ class SlowWriterTest {
   void putFromBehind() {
     long behind = cluster.wallMicros() - 48 * HOUR;
     Change put = cluster.change("slow", null, putAt("f:q", "v", behind));
-    apply(new Change(put.id(), put.row(), null, put.mutations(), false, put.pinned(), behind));
+    apply(
+        new Change(
+            put.id(), put.row(), null, put.mutations(), put.stamping(), put.pinned(), behind));
     limitAge(HOUR);
   }
 

@@ -216,6 +216,9 @@ final class AttemptResults implements Dispatcher.Listener {
     if (refusal.getBarred() != Refusal.Bar.NOT_BARRED) {
       return refusal.getBarred() == Refusal.Bar.DISABLED ? Reason.TABLE_DISABLED : Reason.READ_ONLY;
     }
+    if (refusal.getTooLarge()) {
+      return Reason.TOO_LARGE;
+    }
     return refusal.getNoSuchFamily()
         ? Reason.NO_SUCH_FAMILY
         : FINAL_REFUSALS.get(refusal.getReason());

@@ -132,6 +132,8 @@ final class Request {
     for (int i = 0; i < change.getMutationsCount(); i++) {
       Mutation mutation = change.getMutations(i);
       reads |= mutation.hasIncrement() || mutation.hasPutNewest() || mutation.hasReadTimestamp();
+      reads |= mutation.hasAppend() || mutation.hasReadValue() || mutation.hasDeleteNewest();
+      reads |= mutation.getDeleteTimes().getRange().getFirst() > 0;
       Put.TimestampUse use = mutation.getPut().getTimestampUse();
       reads |= use == Put.TimestampUse.IN_PLACE || use == Put.TimestampUse.IN_PLACE_OF_ANY;
     }

@@ -15,6 +15,7 @@ public final class RequestFailure extends CompletionException {
     NO_SUCH_TABLE,
     TABLE_REPLACED,
     NO_SUCH_FAMILY,
+    TOO_LARGE,
     FAMILY_DROPPED,
     AUTHOR_BEHIND,
     TIMED_OUT,

@@ -242,7 +242,7 @@ public final class TableAdminHandlers {
   private static Table describe(String resource, List<Family> families, Granularity granularity) {
     var table = named(resource).toBuilder();
     table.setGranularityValue(
-        granularity == Granularity.MILLIS ? Table.TimestampGranularity.MILLIS_VALUE : MICROS);
+        granularity != Granularity.MICROS ? Table.TimestampGranularity.MILLIS_VALUE : MICROS);
     for (Family family : families) {
       table.putColumnFamilies(
           family.name(), ColumnFamily.newBuilder().setGcRule(GcRules.rule(family)).build());

@@ -33,7 +33,8 @@ import java.util.function.Consumer;
 final class StateEncoder {
   static final List<Automation> AUTOMATIONS =
       List.of(Automation.BALANCE, Automation.SPLIT, Automation.MERGE);
-  static final List<Granularity> GRANULARITIES = List.of(Granularity.MICROS, Granularity.MILLIS);
+  static final List<Granularity> GRANULARITIES =
+      List.of(Granularity.MICROS, Granularity.MILLIS, Granularity.ANY_MILLIS);
 
   private static final int RECORD_BUFFER_BYTES = 64;
   private static final int STREAM_BUFFER_BYTES = 64 << 10;

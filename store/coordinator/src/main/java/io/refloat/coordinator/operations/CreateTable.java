@@ -99,7 +99,14 @@ public record CreateTable(
   /** A namesake that is being created or dropped may be gone by the time we have its lock. */
   @Override
   public Optional<Refusal> refusal(ClusterState state) {
-    return Refusal.ifTableExists(state, table).or(() -> tooLarge(state));
+    return Refusal.ifTableExists(state, table).or(() -> tooNew(state)).or(() -> tooLarge(state));
+  }
+
+  private Optional<Refusal> tooNew(ClusterState state) {
+    return Refusal.when(
+        granularity == Granularity.ANY_MILLIS && !state.allows(Feature.MILLISECOND_UNIT),
+        Refusal.Kind.INVALID,
+        "a table of any milliseconds needs cluster version 11. Finalize the upgrade first");
   }
 
   private Optional<Refusal> tooLarge(ClusterState state) {

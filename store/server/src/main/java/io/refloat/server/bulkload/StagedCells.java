@@ -123,7 +123,7 @@ final class StagedCells {
     stored.readRow(in, cell.rowEnd() - cell.rowStart());
     stored.readColumn(CellType.PUT, family.id(), in, cell.qualifierEnd() - cell.rowEnd());
     stored.readValue(in, in.remaining());
-    stored.setVersion(timestamp, 0, 0);
+    stored.setVersion(schema.unit().atOrBefore(timestamp), 0, 0);
     stored.setLimitsVersion(cell.isPicked() ? StoredCell.PICKED : 0, family.limitsVersion());
     sink.accept(stored);
   }

@@ -28,6 +28,7 @@ import io.refloat.shard.model.KeyRange;
 import io.refloat.shard.model.ReturnedRanges;
 import io.refloat.shard.model.ReturnedRows;
 import io.refloat.shard.model.Schema;
+import io.refloat.shard.model.TimestampUnit;
 import io.refloat.storage.Locator;
 import io.refloat.storage.StoragePath;
 import java.util.ArrayList;
@@ -68,14 +69,18 @@ public final class ControlWire {
   /** A limit on age that is still being raised is taken to have ended at {@code now}. */
   public static Schema decodeSchema(TableSchema table, ClusterInstant now) {
     InheritedSteps inherited = TimeWire.decodeInherited(table.getInheritedStepsList());
+    TimestampUnit unit =
+        table.getGranularity() == Granularity.ANY_MILLIS
+            ? TimestampUnit.MILLIS
+            : TimestampUnit.MICROS;
     return new Schema(
         table.getId(),
         table.getName(),
         table.getLastFamilyId(),
         table.getFamiliesList().stream()
-            .map(family -> decodeFamily(family, inherited, now))
+            .map(family -> decodeFamily(family, inherited, now, unit))
             .toList(),
-        table.getGranularity() == Granularity.MILLIS,
+        table.getGranularity() != Granularity.MICROS,
         table.getHasOwnTokens() ? Hashing.sha256().hashUnencodedChars(table.getName()).asLong() : 0,
         accessOf(table));
   }
@@ -170,7 +175,7 @@ public final class ControlWire {
   }
 
   private static FamilySpec decodeFamily(
-      FamilySchema family, InheritedSteps inherited, ClusterInstant now) {
+      FamilySchema family, InheritedSteps inherited, ClusterInstant now, TimestampUnit unit) {
     List<FormerLimits> former = decodeFormer(family.getFormerList(), inherited, now);
     var returned = new ArrayList<ReturnedRows>();
     for (ReturnedRowsOrBuilder rows : family.getReturnedList()) {
@@ -187,7 +192,8 @@ public final class ControlWire {
         former,
         new ReturnedRanges(returned),
         inherited,
-        List.of());
+        List.of(),
+        unit);
   }
 
   private static List<FormerLimits> decodeFormer(

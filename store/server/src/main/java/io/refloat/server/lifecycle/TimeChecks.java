@@ -222,7 +222,10 @@ public final class TimeChecks {
       for (Mutation it : change.getMutationsList()) {
         if (it.hasPut()
             ? !it.getPut().hasTimestampMicros()
-            : it.hasIncrement() || it.hasPutNewest()) {
+            : it.hasIncrement()
+                || it.hasPutNewest()
+                || it.hasAppend()
+                || it.getDeleteTimes().getThroughNow()) {
           return true;
         }
       }

@@ -6,16 +6,21 @@ import static io.refloat.server.rpc.RequestWire.requireKnown;
 import io.refloat.filter.InvalidFilterException;
 import io.refloat.filter.KeyMask;
 import io.refloat.protocol.Limits;
+import io.refloat.protocol.data.ColumnTestOrBuilder;
 import io.refloat.protocol.data.KeyFilter;
 import io.refloat.protocol.data.KeyMaskOrBuilder;
 import io.refloat.protocol.data.Pattern;
 import io.refloat.protocol.data.SelectionOrBuilder;
+import io.refloat.protocol.data.TimeRangeOrBuilder;
 import io.refloat.server.hosting.ControlWire;
 import io.refloat.shard.model.BytePattern;
 import io.refloat.shard.model.CellFilters;
+import io.refloat.shard.model.ColumnTest;
 import io.refloat.shard.model.InvalidRequestException;
 import io.refloat.shard.model.KeyRange;
 import io.refloat.shard.model.KeySelection;
+import io.refloat.shard.model.TimeRange;
+import java.util.List;
 
 /** The part of {@link RequestWire} that takes filters on keys and cells. */
 final class FilterWire {
@@ -31,6 +36,46 @@ final class FilterWire {
         RequestWire.saturated(selection.getMaxCells()),
         selection.getMaxCellsPerFamily(),
         selection.getOmitValues());
+  }
+
+  static List<ColumnTest> tests(SelectionOrBuilder selection) {
+    if (selection.getTestsCount() > Limits.MAX_COLUMN_TESTS) {
+      throw new InvalidRequestException("a read has at most " + Limits.MAX_COLUMN_TESTS + " tests");
+    }
+    return selection.getTestsCount() == 0
+        ? List.of()
+        : selection.getTestsList().stream().map(FilterWire::test).toList();
+  }
+
+  static ColumnTest test(ColumnTestOrBuilder test) {
+    requireKnown(test);
+    if (test.getColumn().getFamily().isEmpty()) {
+      throw new InvalidRequestException("a test needs a family");
+    }
+    return new ColumnTest(
+        RequestWire.column(test.getColumn()),
+        switch (test.getComparison()) {
+          case LESS -> ColumnTest.Comparison.LESS;
+          case LESS_OR_EQUAL -> ColumnTest.Comparison.LESS_OR_EQUAL;
+          case EQUAL -> ColumnTest.Comparison.EQUAL;
+          case NOT_EQUAL -> ColumnTest.Comparison.NOT_EQUAL;
+          case GREATER_OR_EQUAL -> ColumnTest.Comparison.GREATER_OR_EQUAL;
+          case GREATER -> ColumnTest.Comparison.GREATER;
+          case COMPARISON_UNSPECIFIED, UNRECOGNIZED ->
+              throw new InvalidRequestException("a test has no comparison that this server knows");
+        },
+        bytes("a value", test.getValue(), Limits.MAX_VALUE_BYTES),
+        test.hasTimes() ? times(test.getTimes()) : TimeRange.ALL,
+        test.getOrMissing());
+  }
+
+  static TimeRange times(TimeRangeOrBuilder range) {
+    requireKnown(range);
+    if (range.getFirst() < 0 || range.getLast() < 0) {
+      throw new InvalidRequestException(
+          "not a range of time: " + range.getFirst() + " to " + range.getLast());
+    }
+    return new TimeRange(range.getFirst(), range.getLast());
   }
 
   static KeySelection keys(KeyFilter keys) {

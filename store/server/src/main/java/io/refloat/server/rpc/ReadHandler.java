@@ -3,6 +3,7 @@ package io.refloat.server.rpc;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.refloat.environment.Environment;
+import io.refloat.environment.VersionGate;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.data.Get;
 import io.refloat.protocol.data.Got;
@@ -49,10 +50,12 @@ public final class ReadHandler {
 
   private final HostedShards shards;
   private final FenceCheck fenceCheck;
-
+  private final VersionGate version;
   private final PositionSeal positions;
 
-  public ReadHandler(HostedShards shards, FenceCheck fenceCheck, Environment environment) {
+  public ReadHandler(
+      HostedShards shards, FenceCheck fenceCheck, VersionGate version, Environment environment) {
+    this.version = version;
     positions = new PositionSeal(environment);
 
     this.shards = shards;
@@ -96,6 +99,7 @@ public final class ReadHandler {
     try {
       RequestWire.requireKnown(get);
       byte[] key = RequestWire.row(get.getRow());
+      FeatureCheck.require(get.getSelection(), version);
       Selection selection = RequestWire.selection(get.getSelection());
       return switch (OwnershipCheck.find(shards, get.getShardId(), key)) {
         case OwnershipCheck.Elsewhere(Refusal refusal) -> refused(refusal);
@@ -126,6 +130,7 @@ public final class ReadHandler {
 
   private ScanReply page(ScanRequest request, ReadScope scope) {
     try {
+      FeatureCheck.require(request.getSelection(), version);
       ScanSpec scan = RequestWire.scan(positions.unseal(request), REPLY_BYTES);
       return switch (OwnershipCheck.find(shards, request)) {
         case OwnershipCheck.Elsewhere(Refusal refusal) -> refuse(refusal);

@@ -15,11 +15,13 @@ import io.refloat.shard.model.Outcome.Forgotten;
 import io.refloat.shard.model.Outcome.Invalid;
 import io.refloat.shard.model.Outcome.NotACounter;
 import io.refloat.shard.model.Outcome.NotServing;
+import io.refloat.shard.model.Outcome.TooLarge;
 import io.refloat.shard.model.Outcome.Uncertain;
 import io.refloat.shard.model.Page;
 import io.refloat.shard.model.ResultCell;
 import io.refloat.shard.model.ResultRow;
 import io.refloat.shard.model.RowPosition;
+import java.nio.ByteBuffer;
 import java.util.List;
 
 /** Turns a shard's answers into replies. Their arrays never change, so they are not copied. */
@@ -28,15 +30,21 @@ final class ReplyWire {
 
   static Outcome outcome(io.refloat.shard.model.Outcome outcome) {
     return switch (outcome) {
-      case Applied(List<Long> counters) ->
-          counters.isEmpty()
+      case Applied(List<Long> counters, List<ByteBuffer> values) ->
+          counters.isEmpty() && values.isEmpty()
               ? Outcome.getDefaultInstance()
-              : Outcome.newBuilder().addAllCounters(counters).build();
+              : Outcome.newBuilder()
+                  .addAllCounters(counters)
+                  .addAllValues(values.stream().map(it -> unsafeWrap(it.array())).toList())
+                  .build();
       case ConditionNotMet() -> Outcome.newBuilder().setConditionNotMet(true).build();
       case NotACounter() ->
           refused(
               RequestRefusals.invalid("the cell to increment does not hold a counter of 8 bytes"));
-      case Invalid(String message) -> refused(RequestRefusals.invalid(message));
+      case TooLarge() -> refused(RequestRefusals.TOO_LARGE);
+      case Invalid(String message, boolean lacksFamily) ->
+          refused(
+              RequestRefusals.invalid(message).toBuilder().setNoSuchFamily(lacksFamily).build());
       case Barred(var access) -> refused(RequestRefusals.barred(access));
       case Forgotten(long horizon) -> refused(RequestRefusals.forgotten(horizon));
       case NotServing() -> refused(RequestRefusals.NOT_HERE);

@@ -53,6 +53,14 @@ final class RequestRefusals {
 
   static final Refusal LOST_ANSWER = of(Reason.UNCERTAIN, "an internal error lost the answer", 100);
 
+  static final Refusal TOO_LARGE =
+      invalid(
+              "the values that one change makes by appends have at most %d bytes, and those that it returns %d"
+                  .formatted(Limits.MAX_VALUE_BYTES, Limits.MAX_RETURNED_BYTES))
+          .toBuilder()
+          .setTooLarge(true)
+          .build();
+
   private RequestRefusals() {}
 
   static Refusal overloaded(String why) {

@@ -3,15 +3,9 @@ package io.refloat.server.rpc;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageOrBuilder;
 import io.refloat.protocol.ByteViews;
-import io.refloat.protocol.CellsDigest;
 import io.refloat.protocol.Limits;
 import io.refloat.protocol.UnknownFields;
-import io.refloat.protocol.data.ChangeOrBuilder;
 import io.refloat.protocol.data.ColumnOrBuilder;
-import io.refloat.protocol.data.ConditionOrBuilder;
-import io.refloat.protocol.data.Increment;
-import io.refloat.protocol.data.MutationOrBuilder;
-import io.refloat.protocol.data.Put;
 import io.refloat.protocol.data.RowPositionOrBuilder;
 import io.refloat.protocol.data.ScanRequest;
 import io.refloat.protocol.data.SelectionOrBuilder;
@@ -20,21 +14,18 @@ import io.refloat.server.hosting.ControlWire;
 import io.refloat.shard.model.Change;
 import io.refloat.shard.model.ChangeId;
 import io.refloat.shard.model.Column;
-import io.refloat.shard.model.Condition;
 import io.refloat.shard.model.FamilySet;
 import io.refloat.shard.model.InvalidRequestException;
 import io.refloat.shard.model.KeyRange;
 import io.refloat.shard.model.KeySelection;
-import io.refloat.shard.model.Mutation;
-import io.refloat.shard.model.ResultCell;
 import io.refloat.shard.model.RowPosition;
 import io.refloat.shard.model.ScanSpec;
 import io.refloat.shard.model.Selection;
 import io.refloat.shard.model.Sender;
+import io.refloat.shard.model.Stamping;
+import io.refloat.shard.model.TimestampUnit;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 
 /**
  * Turns what a client sent into what a shard takes, and enforces {@link Limits} on the way. What is
@@ -52,12 +43,13 @@ final class RequestWire {
     var change = request.getChanges(index);
     requireKnown(change);
     checkSize("a change", change.getSerializedSize(), Limits.MAX_CHANGE_BYTES);
+    Stamping stamping = ChangeWire.stamping(change);
     return new Change(
         idOf(request, change, sender),
         row(change.getRow()),
-        change.hasCondition() ? condition(change.getCondition()) : null,
-        mutations(change),
-        change.getKeepsFutureTimestamps(),
+        change.hasCondition() ? ChangeWire.condition(change.getCondition(), stamping.unit()) : null,
+        ChangeWire.mutations(change),
+        stamping,
         FamilySet.fromToken(change.getFamilySet()),
         request.getWallMicros() == 0 ? 0 : request.getWallMicros() + change.getAuthorAheadMicros());
   }
@@ -117,7 +109,13 @@ final class RequestWire {
         new KeyRange(
             bytes("a qualifier", selection.getFromQualifier(), Limits.MAX_QUALIFIER_BYTES),
             bytes("a qualifier", selection.getUntilQualifier(), Limits.MAX_QUALIFIER_BYTES)),
-        FilterWire.cells(selection));
+        FilterWire.cells(selection),
+        unit(selection.getInMillis()),
+        FilterWire.tests(selection));
+  }
+
+  static TimestampUnit unit(boolean inMillis) {
+    return inMillis ? TimestampUnit.MILLIS : TimestampUnit.MICROS;
   }
 
   static ScanSpec scan(ScanRequest request, int maxBytes) {
@@ -165,128 +163,16 @@ final class RequestWire {
             position.getNoneReturned()));
   }
 
-  private static List<Mutation> mutations(ChangeOrBuilder change) {
-    int count = change.getMutationsCount();
-    if (count == 0 || count > Limits.MAX_MUTATIONS_PER_CHANGE) {
-      throw new InvalidRequestException(
-          "a change has 1 to %d mutations, not %d"
-              .formatted(Limits.MAX_MUTATIONS_PER_CHANGE, count));
-    }
-    var mutations = new ArrayList<Mutation>(count);
-    for (int i = 0; i < count; i++) {
-      mutations.add(mutation(change.getMutations(i)));
-    }
-    return mutations;
-  }
-
-  private static Mutation mutation(MutationOrBuilder mutation) {
-    requireKnown(mutation);
-    return switch (mutation.getKindCase()) {
-      case PUT -> anyPut(mutation.getPut());
-      case INCREMENT -> increment(mutation.getIncrement());
-      case PUT_NEWEST -> putNewest(mutation.getPutNewest());
-      case READ_TIMESTAMP -> new Mutation.ReadTimestamp(column(mutation.getReadTimestamp()));
-      case DELETE_COLUMN -> new Mutation.DeleteColumn(column(mutation.getDeleteColumn()));
-      case DELETE_FAMILY -> new Mutation.DeleteFamily(family(mutation.getDeleteFamily()));
-      case DELETE_ROW -> {
-        if (!mutation.getDeleteRow()) {
-          throw new InvalidRequestException("delete_row must be true if it is given");
-        }
-        yield new Mutation.DeleteRow();
-      }
-      case KIND_NOT_SET ->
-          throw new InvalidRequestException("a mutation is of no kind that this server knows");
-    };
-  }
-
-  private static Mutation.Put put(Put put) {
-    requireKnown(put);
-    if (put.getTimestampMicros() < 0) {
-      throw new InvalidRequestException("a timestamp must not be negative");
-    }
-    return new Mutation.Put(
-        column(put.getFamily(), put.getQualifier()),
-        bytes("a value", put.getValue(), Limits.MAX_VALUE_BYTES),
-        put.hasTimestampMicros()
-            ? OptionalLong.of(put.getTimestampMicros())
-            : OptionalLong.empty());
-  }
-
-  private static Mutation anyPut(Put message) {
-    Mutation.Put put = put(message);
-    Put.TimestampUse use =
-        message.getInPlace()
-            ? Put.TimestampUse.IN_PLACE
-            : message.getPicked() ? Put.TimestampUse.PICKED : message.getTimestampUse();
-    if (!message.hasTimestampMicros() && use != Put.TimestampUse.EXACT) {
-      throw new InvalidRequestException("this kind of put needs a timestamp");
-    }
-    long micros = message.getTimestampMicros();
-    return switch (use) {
-      case EXACT -> put;
-      case IN_PLACE -> new Mutation.PutInPlace(put.column(), put.value(), micros);
-      case IN_PLACE_OF_ANY -> new Mutation.PutInPlace(put.column(), put.value(), micros, true);
-      case PICKED -> new Mutation.PutPicked(put.column(), put.value(), micros);
-      case ROUNDED -> new Mutation.PutRounded(put.column(), put.value(), micros);
-      case UNRECOGNIZED ->
-          throw new InvalidRequestException("a put is of no kind that this server knows");
-    };
-  }
-
-  private static Mutation putNewest(Put message) {
-    if (message.hasTimestampMicros()) {
-      throw new InvalidRequestException("put_newest takes no timestamp");
-    }
-    Mutation.Put put = put(message);
-    return new Mutation.PutNewest(put.column(), put.value());
-  }
-
-  private static Mutation increment(Increment increment) {
-    requireKnown(increment);
-    return new Mutation.Increment(
-        column(increment.getFamily(), increment.getQualifier()), increment.getAmount());
-  }
-
-  private static Condition condition(ConditionOrBuilder condition) {
-    requireKnown(condition);
-    if (condition.hasSelection()) {
-      if (condition.hasColumn() || condition.hasValue()) {
-        throw new InvalidRequestException("a condition has a column or a selection, not both");
-      }
-      ByteString digest = condition.getDigest();
-      return new Condition.OnCells(
-          selection(condition.getSelection()),
-          cells -> digest.isEmpty() ? !cells.isEmpty() : digest.equals(digestOf(cells)));
-    }
-    return new Condition.OnValue(
-        column(condition.getColumn()),
-        condition.hasValue()
-            ? bytes("a value", condition.getValue(), Limits.MAX_VALUE_BYTES)
-            : null);
-  }
-
-  private static ByteString digestOf(List<ResultCell> cells) {
-    var digest = new CellsDigest();
-    for (ResultCell cell : cells) {
-      digest.add(
-          cell.column().family(),
-          ByteBuffer.wrap(cell.column().qualifier()),
-          cell.timestampMicros(),
-          ByteBuffer.wrap(cell.value()));
-    }
-    return digest.finish();
-  }
-
-  private static Column column(ColumnOrBuilder column) {
+  static Column column(ColumnOrBuilder column) {
     requireKnown(column);
     return column(column.getFamily(), column.getQualifier());
   }
 
-  private static Column column(String family, ByteString qualifier) {
+  static Column column(String family, ByteString qualifier) {
     return new Column(family(family), bytes("a qualifier", qualifier, Limits.MAX_QUALIFIER_BYTES));
   }
 
-  private static String family(String name) {
+  static String family(String name) {
     if (name.length() > Limits.MAX_NAME_LENGTH) {
       throw new InvalidRequestException(
           "a family's name has at most " + Limits.MAX_NAME_LENGTH + " characters");

@@ -22,6 +22,6 @@ final class SpaceCheck {
 
   private static boolean onlyDeletes(Change change) {
     return change.getMutationsList().stream()
-        .noneMatch(it -> it.hasPut() || it.hasPutNewest() || it.hasIncrement());
+        .noneMatch(it -> it.hasPut() || it.hasPutNewest() || it.hasIncrement() || it.hasAppend());
   }
 }

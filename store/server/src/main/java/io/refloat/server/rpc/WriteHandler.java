@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.refloat.environment.VersionGate;
 import io.refloat.protocol.Callers;
+import io.refloat.protocol.Limits;
 import io.refloat.protocol.LingerPolicy;
 import io.refloat.protocol.data.ChangeOrBuilder;
 import io.refloat.protocol.data.Outcome;
@@ -29,6 +30,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,9 @@ import org.jspecify.annotations.Nullable;
  * commits them together. The log's step answers it, when it has applied the last of them.
  */
 public final class WriteHandler {
+  /** A change that is refused for this has changed nothing, and its client sends it again. */
+  private static final long MOST_VALUE_BYTES_PER_CALL = 4 << 20;
+
   private final HostedShards shards;
   private final HostingContext host;
   private final MaintenanceScheduler upkeep;
@@ -106,6 +111,7 @@ public final class WriteHandler {
     }
     try {
 
+      FeatureCheck.require(request.getChanges(index), version);
       Change change = RequestWire.change(request, index, sender);
       return switch (OwnershipCheck.find(
           shards, request.getChanges(index).getShardId(), change.row())) {
@@ -197,6 +203,9 @@ public final class WriteHandler {
     private final Sender sender = Callers.hashed(Sender::new);
     private final long arrivedNanos = host.lifetime().environment().nanos();
 
+    /** Those that its outcomes have, and the most that each change under way may add. */
+    private final AtomicLong valueBytes = new AtomicLong();
+
     ChangeBatch(WriteRequest request) {
       news = new FamilyNews(request.getLearnsFamilies());
       this.request = request;
@@ -227,7 +236,25 @@ public final class WriteHandler {
 
     @Override
     public Supplier<Outcome> begin(int index, ReadScope scope) {
-      return WriteHandler.this.begin(request, arrivedNanos, index, sender, news, scope);
+      if (!readsValues(request.getChanges(index))) {
+        return WriteHandler.this.begin(request, arrivedNanos, index, sender, news, scope);
+      }
+      try {
+        return valueBytes.addAndGet(Limits.MAX_RETURNED_BYTES) > MOST_VALUE_BYTES_PER_CALL
+            ? refusing(RequestRefusals.REPLY_FULL)
+            : WriteHandler.this.begin(request, arrivedNanos, index, sender, news, scope);
+      } finally {
+        valueBytes.addAndGet(scope.valueBytes() - Limits.MAX_RETURNED_BYTES);
+      }
+    }
+
+    private static boolean readsValues(ChangeOrBuilder change) {
+      for (int i = 0; i < change.getMutationsCount(); i++) {
+        if (change.getMutations(i).hasReadValue()) {
+          return true;
+        }
+      }
+      return false;
     }
 
     @Override

@@ -72,11 +72,15 @@ public final class MergedCursor {
     }
   }
 
-  /** Moves past a put that {@code tombstone} hides, and maybe more that it hides in that column. */
-  public void nextAfterHidden(Sequence tombstone, StoredCell endOfColumn) {
+  /** Moves past a put that {@code span} hides, and maybe more that it hides in that column. */
+  public void nextAfterHidden(Deletions.Span span) {
     Lane lane = lanes[--count];
-    boolean allHidden = lane.cursor.newestBackdated().isBefore(tombstone);
-    moved(lane, allHidden ? lane.cursor.seek(endOfColumn) : lane.cursor.next());
+    boolean allHidden = lane.cursor.newestBackdated().isBefore(span.tombstone());
+    moved(
+        lane,
+        allHidden
+            ? lane.cursor.seek(lane.cell.beforeVersion(span.times().first() - 1))
+            : lane.cursor.next());
   }
 
   private void moved(Lane lane, @Nullable StoredCell cell) {

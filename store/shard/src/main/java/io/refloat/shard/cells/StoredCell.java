@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Cells sort by row, family id, qualifier, {@link CellType}, falling timestamp and falling
  * {@link Sequence}. A tombstone has no timestamp: it hides the cells in its scope that have an
- * earlier sequence. A family's tombstone has an empty qualifier, and a row's also has {@link
- * #NO_FAMILY}.
+ * earlier sequence, or those of them that its value names (see {@link Deletions}). A family's
+ * tombstone has an empty qualifier, and a row's also has {@link #NO_FAMILY}.
  */
 public final class StoredCell implements Comparable<StoredCell> {
   public static final int NO_FAMILY = -1;

@@ -129,6 +129,10 @@ public final class VersionFilter {
     return period;
   }
 
+  private long microsOf(StoredCell put) {
+    return family.unit().microsOf(put.timestamp());
+  }
+
   private boolean isFull(int period) {
     int limit = period < former.size() ? former.get(period).maxVersions() : family.maxVersions();
     return ahead[period] >= Integer.toUnsignedLong(limit);
@@ -137,7 +141,7 @@ public final class VersionFilter {
   private boolean hasExpired(StoredCell put, int period) {
     return period < former.size()
         && !former.get(period).ending()
-        && put.timestamp() < former.get(period).oldestKeptMicros()
+        && microsOf(put) < former.get(period).oldestKeptMicros()
         && !wasKeptForItsWriter(put, former.get(period));
   }
 
@@ -147,7 +151,7 @@ public final class VersionFilter {
   private boolean wasKeptForItsWriter(StoredCell put, FormerLimits ended) {
     for (WriterLag lag : family.lags()) {
       if (put.limitsVersion() >= lag.limitsVersion()
-          && put.timestamp() >= lag.oldestKeptBy(ended)
+          && microsOf(put) >= lag.oldestKeptBy(ended)
           && lag.rows().contains(put.array(), put.rowFrom(), put.rowTo())) {
         return true;
       }

@@ -2,7 +2,7 @@ package io.refloat.shard.compaction;
 
 import io.refloat.environment.ClusterInstant;
 import io.refloat.shard.cells.CellType;
-import io.refloat.shard.cells.Sequence;
+import io.refloat.shard.cells.Deletions;
 import io.refloat.shard.cells.StoredCell;
 import io.refloat.shard.cells.VersionFilter;
 import io.refloat.shard.expiry.Horizons;
@@ -23,9 +23,9 @@ public final class CompactionFilter {
   private @Nullable VersionFilter versions;
 
   private long oldestKept;
-  private Sequence rowDeleted = Sequence.FIRST;
-  private Sequence familyDeleted = Sequence.FIRST;
-  private Sequence columnDeleted = Sequence.FIRST;
+  private Deletions ofRow = Deletions.NONE;
+  private Deletions ofFamily = Deletions.NONE;
+  private Deletions ofColumn = Deletions.NONE;
 
   /**
    * Makes a filter for one rewrite.
@@ -43,15 +43,19 @@ public final class CompactionFilter {
   }
 
   public boolean keeps(StoredCell cell) {
-    enter(cell);
-    return cell.kind() == CellType.PUT ? keepsVersion(cell) : keepsTombstone(cell);
+    boolean otherKind = cell.kind() != previous.kind();
+    boolean newColumn = enter(cell);
+    return cell.kind() == CellType.PUT
+        ? keepsVersion(cell)
+        : keepsTombstone(cell, newColumn || otherKind);
   }
 
-  private void enter(StoredCell cell) {
+  /** Says whether the cell is the first of its column. */
+  private boolean enter(StoredCell cell) {
     boolean newRow = !cell.hasRowOf(previous);
     boolean otherFamily = cell.family() != previous.family();
     if (newRow) {
-      rowDeleted = Sequence.FIRST;
+      ofRow = Deletions.NONE;
     }
     if (otherFamily) {
       FamilySpec family = schema.withId(cell.family());
@@ -59,19 +63,21 @@ public final class CompactionFilter {
       oldestKept = family == null ? 0 : family.oldestKept(agreed);
     }
     if (newRow || otherFamily) {
-      familyDeleted = rowDeleted;
+      ofFamily = ofRow;
     }
-    if (newRow || otherFamily || !cell.hasQualifierOf(previous)) {
-      columnDeleted = familyDeleted;
+    boolean newColumn = newRow || otherFamily || !cell.hasQualifierOf(previous);
+    if (newColumn) {
+      ofColumn = ofFamily;
       if (versions != null) {
         versions.beginColumn();
       }
     }
     previous.moveTo(cell);
+    return newColumn;
   }
 
   private boolean keepsVersion(StoredCell cell) {
-    if (versions == null || cell.sequence().isBefore(columnDeleted)) {
+    if (versions == null || ofColumn.hiding(cell) != null) {
       return false;
     }
     if (horizons.hide(cell)) {
@@ -83,17 +89,15 @@ public final class CompactionFilter {
         : versions.mayMatter(cell, reach == CompactionScope.UNBROKEN);
   }
 
-  // Wider tombstones come first, so columnDeleted is the latest one that covers this one's scope.
-  private boolean keepsTombstone(StoredCell cell) {
-    if (!columnDeleted.isBefore(cell.sequence())) {
+  // Wider tombstones come first, so ofColumn has all that cover this one's scope.
+  private boolean keepsTombstone(StoredCell cell, boolean beginsScope) {
+    if (beginsScope) {
+      ofColumn = ofColumn.narrower();
+      ofFamily = cell.kind() == CellType.DELETE_COLUMN ? ofFamily : ofColumn;
+      ofRow = cell.kind() == CellType.DELETE_ROW ? ofColumn : ofRow;
+    }
+    if (!ofColumn.add(cell)) {
       return false;
-    }
-    columnDeleted = cell.sequence();
-    if (cell.kind() != CellType.DELETE_COLUMN) {
-      familyDeleted = columnDeleted;
-    }
-    if (cell.kind() == CellType.DELETE_ROW) {
-      rowDeleted = columnDeleted;
     }
     return reach != CompactionScope.FROM_THE_START
         && (versions != null || cell.kind() == CellType.DELETE_ROW);

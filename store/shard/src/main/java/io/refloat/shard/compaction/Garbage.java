@@ -8,6 +8,7 @@ import io.refloat.shard.file.SortedFile;
 import io.refloat.shard.model.FamilySpec;
 import io.refloat.shard.model.FormerLimits;
 import io.refloat.shard.model.Schema;
+import io.refloat.shard.model.TimestampUnit;
 import java.util.List;
 import java.util.function.BiPredicate;
 
@@ -71,18 +72,20 @@ public record Garbage(Schema schema, ClusterInstant agreed) {
     FamilySpec family = schema.withId(put.family());
     return family == null
         || isPast(put, family.maxVersions(), family.oldestKept(agreed))
-        || (wasHiddenBy(family.former(), put)
+        || (wasHiddenBy(family.former(), put, family.unit())
             // A sample does not say which row it is from.
-            && family.returned().histories().stream().allMatch(it -> wasHiddenBy(it, put)));
+            && family.returned().histories().stream()
+                .allMatch(it -> wasHiddenBy(it, put, family.unit())));
   }
 
-  private static boolean wasHiddenBy(List<FormerLimits> former, FileSummary.SampledPut put) {
+  private static boolean wasHiddenBy(
+      List<FormerLimits> former, FileSummary.SampledPut put, TimestampUnit unit) {
     return former.stream()
         .anyMatch(
             it ->
                 !it.ending()
                     && put.limitsVersion() <= it.version()
-                    && isPast(put, it.maxVersions(), it.oldestKeptMicros()));
+                    && isPast(put, it.maxVersions(), unit.atOrAfter(it.oldestKeptMicros())));
   }
 
   private static boolean isPast(FileSummary.SampledPut put, int maxVersions, long oldestKept) {

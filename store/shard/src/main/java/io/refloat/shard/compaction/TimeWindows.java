@@ -91,11 +91,9 @@ final class TimeWindows {
             put -> {
               FamilySpec family = schema.withId(put.family());
               long age = family == null ? 0 : family.maxAgeMicros();
+              double micros = schema.unit().microsOf(put.timestamp());
               return new Window(
-                  age,
-                  age == 0
-                      ? 0
-                      : (long) ((double) put.timestamp() * WINDOWS_PER_AGE / age + offset));
+                  age, age == 0 ? 0 : (long) (micros * WINDOWS_PER_AGE / age + offset));
             })
         .sorted(Comparator.comparingLong(Window::ageMicros).thenComparingLong(Window::number))
         .toList()

@@ -1,5 +1,7 @@
 package io.refloat.shard.edit;
 
+import static java.util.Objects.requireNonNull;
+
 import io.refloat.environment.ClusterInstant;
 import io.refloat.shard.cells.CellType;
 import io.refloat.shard.cells.Sequence;
@@ -9,6 +11,7 @@ import io.refloat.shard.expiry.Horizons;
 import io.refloat.shard.model.Change;
 import io.refloat.shard.model.Column;
 import io.refloat.shard.model.Condition;
+import io.refloat.shard.model.DeleteTargets;
 import io.refloat.shard.model.FamilySpec;
 import io.refloat.shard.model.InvalidRequestException;
 import io.refloat.shard.model.KeyRange;
@@ -16,13 +19,14 @@ import io.refloat.shard.model.Mutation;
 import io.refloat.shard.model.Outcome;
 import io.refloat.shard.model.ResultCell;
 import io.refloat.shard.model.Schema;
+import io.refloat.shard.model.TimeRange;
+import io.refloat.shard.model.TimestampUnit;
 import io.refloat.shard.model.WriterLag;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
+import java.util.Collection;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -33,35 +37,46 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Works out what a change does to its row. The cells of one edit share a sequence, and a tombstone
- * hides only earlier ones, so the order of a change's mutations is settled here: a delete takes out
- * the puts before it, and an increment becomes a put.
- */
+/** Works out what a change does to its row. An increment or an append becomes a put. */
 public final class EditBuilder {
   private static final Outcome.Applied APPLIED = new Outcome.Applied(List.of());
-  private static final Comparator<Column> COLUMN_ORDER =
-      Comparator.comparing(Column::family)
-          .thenComparing(Column::qualifier, Arrays::compareUnsigned);
+  private static final byte[] NOTHING = {};
+
+  /**
+   * Deletes by time of a family or a row each go through the edit's cells, under the shard's lock.
+   */
+  private static final long MOST_CELLS_PASSED = 10_000_000;
 
   private final Change change;
   private final Schema schema;
   private final Expiry expiry;
-  private final long pickedTimestamp;
-  private final boolean readsItsRow;
-  private final NavigableSet<NewCell> cells = new TreeSet<>();
+  private final long pickedMicros;
 
-  /** The newest stored version of the columns that the change reads, until it deletes them. */
-  private final NavigableSet<NewCell> stored = new TreeSet<>();
+  /** That time, as the table stores it. */
+  private final long pickedTimestamp;
+
+  /** The same, unless the change's condition lifts it. */
+  private final long timestampOfPuts;
+
+  private final DraftRow draft;
+  private final Collection<NewCell> cells;
 
   /** Stored versions that a server stamped, in the milliseconds of the puts in place. */
   private final NavigableSet<NewCell> pickedBefore = new TreeSet<>();
 
-  /** The versions that a put in place may replace, as the mutations so far have left them. */
-  private final NavigableSet<NewCell> replaceable = new TreeSet<>();
+  /** The stored versions that deletes of a column's newest have yet to take. */
+  private final NavigableSet<NewCell> newestToDelete = new TreeSet<>();
 
   private final List<Long> counters = new ArrayList<>();
+  private final List<ByteBuffer> values = new ArrayList<>();
   private final Outcome.Decided outcome;
+
+  /** Why the change cannot be applied, even if its condition is met. The first reason counts. */
+  private Outcome.@Nullable Decided failure;
+
+  private long appendedBytes;
+  private long valueBytes;
+  private long cellsPassed;
 
   /** The families with no limit on age that get timestamps from a sender who is behind. */
   private Set<FamilySpec> stampedFromBehind = Set.of();
@@ -69,88 +84,51 @@ public final class EditBuilder {
   /** Holds for a put whose sender's clock cannot matter. */
   private Predicate<NewCell> addsNothing = _ -> false;
 
-  /** For a change with no condition on cells, and no put in place. */
+  /** For a change whose row has {@linkplain RowFacts#ofNewest only these} that matter. */
   public EditBuilder(
       Change change,
       Schema schema,
       List<ResultCell> newest,
       ClusterInstant now,
-      long pickedTimestamp) {
-    this(
-        change,
-        new Expiry(schema, now, Horizons.NONE),
-        newest,
-        List.of(),
-        List.of(),
-        pickedTimestamp);
+      long pickedMicros) {
+    this(change, new Expiry(schema, now, Horizons.NONE), RowFacts.ofNewest(newest), pickedMicros);
   }
 
   /**
    * Evaluates a change, or throws an {@link InvalidRequestException}.
    *
-   * @param newest the newest version of each of {@link #columnsRead} and {@link #columnsDated} that
-   *     has one
-   * @param selected the cells that a condition {@linkplain Condition.OnCells on cells} selects
-   * @param pickedVersions that the puts in place may replace
-   * @param pickedTimestamp for the puts that have none, once it is rounded to the table's
+   * @param pickedMicros for the puts that have no timestamp, once it is rounded to the table's
    *     granularity
    */
-  public EditBuilder(
-      Change change,
-      Expiry expiry,
-      List<ResultCell> newest,
-      List<ResultCell> selected,
-      List<ResultCell> pickedVersions,
-      long pickedTimestamp) {
+  public EditBuilder(Change change, Expiry expiry, RowFacts row, long pickedMicros) {
     this.change = change;
     this.schema = expiry.schema();
     this.expiry = expiry;
-    this.readsItsRow = !change.isBlind();
-    this.pickedTimestamp = schema.roundedDown(pickedTimestamp);
-    for (ResultCell cell : newest) {
-      stored.add(version(cell.column(), cell.timestampMicros(), false, cell.value()));
+    this.pickedMicros = schema.roundedDown(pickedMicros);
+    schema.requireUnit(change.stamping().unit());
+    pickedTimestamp = schema.unit().atOrBefore(this.pickedMicros);
+    timestampOfPuts =
+        change.stamping().notBeforeSelected() && !row.selected().isEmpty()
+            ? Math.max(pickedTimestamp, selected(row.selected().getFirst()).timestamp())
+            : pickedTimestamp;
+    draft = new DraftRow(!change.isBlind());
+    for (ResultCell cell : row.newest()) {
+      draft.noteNewest(stored(cell));
     }
-    for (ResultCell cell : pickedVersions) {
-      NewCell version = version(cell.column(), cell.timestampMicros(), cell.picked(), cell.value());
-      replaceable.add(version);
+    for (ResultCell cell : row.replaceable()) {
+      draft.noteReplaceable(stored(cell));
       if (cell.picked()) {
-        pickedBefore.add(version);
+        pickedBefore.add(stored(cell));
       }
     }
-    outcome = decide(selected);
-    if (!(outcome instanceof Outcome.Applied)) {
-      cells.clear();
+    for (ResultCell cell : row.targets().newest()) {
+      newestToDelete.add(stored(cell));
     }
-  }
-
-  /** The columns on whose stored values a change depends. */
-  public static List<Column> columnsRead(Change change) {
-    List<Column> columns = new ArrayList<>();
-    if (change.condition() instanceof Condition.OnValue condition) {
-      columns.add(condition.column());
+    outcome = decide(row.selected());
+    for (DeleteTargets.Dead dead : row.targets().dead()) {
+      draft.deleteStored(tombstone(dead.column()), dead.times());
     }
-    for (Mutation mutation : change.mutations()) {
-      if (mutation instanceof Mutation.Increment increment) {
-        columns.add(increment.column());
-      }
-    }
-    return columns;
-  }
-
-  /** The other columns on which it depends, of which it needs only the newest timestamp. */
-  public static List<Column> columnsDated(Change change) {
-    var columns = new TreeSet<>(COLUMN_ORDER);
-    for (Mutation mutation : change.mutations()) {
-      if (mutation instanceof Mutation.PutNewest put) {
-        columns.add(put.column());
-      } else if (mutation instanceof Mutation.ReadTimestamp read) {
-        columns.add(read.column());
-      }
-    }
-    if (!columns.isEmpty()) {
-      columnsRead(change).forEach(columns::remove);
-    }
-    return List.copyOf(columns);
+    cells = outcome instanceof Outcome.Applied ? draft.finish(row.highestTimestamp()) : List.of();
   }
 
   public Outcome.Decided outcome() {
@@ -205,7 +183,7 @@ public final class EditBuilder {
 
   /** The edit's bytes. Replaying them depends on nothing else, so it reads nothing. */
   public byte[] encode(Sequence sequence) {
-    var receipt = new EditHeader(change.id(), outcome, pickedTimestamp);
+    var receipt = new EditHeader(change.id(), outcome, pickedMicros);
     return EditFormat.encode(change.row(), sequence, receipt, cells);
   }
 
@@ -216,44 +194,57 @@ public final class EditBuilder {
     if (change.condition() instanceof Condition.OnCells) {
       addsNothing = met ? isAmong(selected) : _ -> true;
     }
-    boolean allCounters = true;
     for (Mutation mutation : change.mutations()) {
-      switch (mutation) {
-        case Mutation.Put put -> put(put);
-        case Mutation.PutInPlace put -> putInPlace(put);
-        case Mutation.PutPicked(Column column, byte[] value, long timestamp) ->
-            replace(givenVersion(column, timestamp, true, value));
-        case Mutation.PutRounded(Column column, byte[] value, long timestamp) ->
-            replace(givenVersion(column, schema.roundedDown(timestamp), false, value));
-        case Mutation.Increment increment -> allCounters &= increment(increment);
-        case Mutation.PutNewest(Column column, byte[] value) ->
-            replace(version(column, timestampAbove(newest(column)), true, value));
-        case Mutation.ReadTimestamp(Column column) -> {
-          NewCell newest = newest(column);
-          counters.add(newest == null ? -1 : newest.timestamp());
-        }
-        case Mutation.DeleteColumn(Column column) -> delete(tombstone(column));
-        case Mutation.DeleteFamily(String name) ->
-            delete(NewCell.deleteFamily(schema.named(name).id()));
-        case Mutation.DeleteRow _ -> delete(NewCell.DELETE_ROW);
-      }
+      apply(mutation);
     }
     if (!met) {
       return new Outcome.ConditionNotMet();
     }
-    if (!allCounters) {
-      return new Outcome.NotACounter();
+    if (failure != null) {
+      return failure;
     }
-    return counters.isEmpty() ? APPLIED : new Outcome.Applied(List.copyOf(counters));
+    return counters.isEmpty() && values.isEmpty()
+        ? APPLIED
+        : new Outcome.Applied(List.copyOf(counters), List.copyOf(values));
   }
 
-  /** To delete some versions of a column, a change deletes all and puts the others back. */
-  private Predicate<NewCell> isAmong(List<ResultCell> selected) {
-    Map<NewCell, byte[]> values = new TreeMap<>();
-    for (ResultCell cell : selected) {
-      values.put(version(cell.column(), cell.timestampMicros(), false, cell.value()), cell.value());
+  private void apply(Mutation mutation) {
+    switch (mutation) {
+      case Mutation.Put put -> put(put);
+      case Mutation.PutInPlace put -> putInPlace(put);
+      case Mutation.PutPicked(Column column, byte[] value, long timestamp) ->
+          draft.put(givenVersion(column, timestamp, true, value));
+      case Mutation.PutRounded(Column column, byte[] value, long timestamp) -> {
+        boolean inMicros = change.stamping().unit() == TimestampUnit.MICROS;
+        draft.put(
+            givenVersion(
+                column, inMicros ? schema.roundedDown(timestamp) : timestamp, false, value));
+      }
+      case Mutation.Increment increment -> increment(increment);
+      case Mutation.Append append -> append(append);
+      case Mutation.PutNewest(Column column, byte[] value) ->
+          putAbove(column, newest(column), value);
+      case Mutation.ReadTimestamp(Column column) -> {
+        NewCell newest = newest(column);
+        counters.add(
+            newest == null
+                ? -1
+                : schema.unit().convert(newest.timestamp(), change.stamping().unit()));
+      }
+      case Mutation.ReadValue read -> readValue(read);
+      case Mutation.DeleteColumn(Column column) -> draft.delete(tombstone(column));
+      case Mutation.DeleteFamily(String name) -> draft.delete(tombstone(name, null));
+      case Mutation.DeleteRow _ -> draft.delete(NewCell.DELETE_ROW);
+      case Mutation.DeleteTimes delete -> deleteTimes(delete);
+      case Mutation.DeleteNewest(Column column) -> deleteNewest(tombstone(column));
     }
-    return put -> Arrays.equals(values.get(put), put.value());
+  }
+
+  /** A change that puts back what it has selected adds nothing. */
+  private Predicate<NewCell> isAmong(List<ResultCell> selected) {
+    Map<NewCell, byte[]> before = new TreeMap<>();
+    selected.forEach(cell -> before.put(selected(cell), cell.value()));
+    return put -> Arrays.equals(before.get(put), put.value());
   }
 
   private boolean isMet(Condition condition, List<ResultCell> selected) {
@@ -267,96 +258,134 @@ public final class EditBuilder {
   }
 
   private void put(Mutation.Put put) {
-    replace(
+    draft.put(
         put.timestampMicros().isEmpty()
-            ? version(put.column(), pickedTimestamp, true, put.value())
+            ? version(put.column(), timestampOfPuts, true, put.value())
             : givenVersion(put.column(), put.timestampMicros().getAsLong(), false, put.value()));
   }
 
   /** A version that is deleted and put back by one change stays one that a server stamped. */
   private void putInPlace(Mutation.PutInPlace put) {
     NewCell exact = givenVersion(put.column(), put.timestampMicros(), false, put.value());
-    long highest = exact.timestamp() == put.firstOfMilli() ? put.lastOfMilli() : exact.timestamp();
-    NewCell top = version(put.column(), schema.roundedDown(highest), true, put.value());
-    for (NewCell old : replaceable.subSet(top, true, exact, true)) {
+    boolean spansMilli = !schema.hasWholeMillis() && exact.timestamp() == put.firstOfMilli();
+    for (NewCell old : draft.replaceable(spansMilli ? exact.at(put.lastOfMilli()) : exact, exact)) {
       if (old.picked() || put.ofAny()) {
-        replace(version(put.column(), old.timestamp(), old.picked(), put.value()));
+        draft.put(version(put.column(), old.timestamp(), old.picked(), put.value()));
         return;
       }
     }
-    replace(version(put.column(), exact.timestamp(), pickedBefore.contains(exact), put.value()));
+    draft.put(version(put.column(), exact.timestamp(), pickedBefore.contains(exact), put.value()));
   }
 
-  /** Returns false if the column holds something other than a counter. */
-  private boolean increment(Mutation.Increment increment) {
-    long sum = increment.amount();
+  private void increment(Mutation.Increment increment) {
     NewCell newest = newest(increment.column());
-    if (newest != null) {
-      if (newest.value().length != Long.BYTES) {
-        return false;
-      }
-      sum += ByteBuffer.wrap(newest.value()).getLong();
+    if (newest != null && newest.value().length != Long.BYTES) {
+      fail(new Outcome.NotACounter());
+      return;
     }
+    long sum =
+        increment.amount() + (newest == null ? 0 : ByteBuffer.wrap(newest.value()).getLong());
     counters.add(sum);
-    byte[] value = ByteBuffer.allocate(Long.BYTES).putLong(sum).array();
-    replace(version(increment.column(), timestampAbove(newest), true, value));
-    return true;
+    putAbove(increment.column(), newest, ByteBuffer.allocate(Long.BYTES).putLong(sum).array());
+  }
+
+  private void append(Mutation.Append append) {
+    NewCell newest = newest(append.column());
+    byte[] head = newest == null ? NOTHING : newest.value();
+    appendedBytes += head.length + append.suffix().length;
+    if (appendedBytes > append.mostBytes()) {
+      fail(new Outcome.TooLarge());
+      return;
+    }
+    ByteBuffer value = ByteBuffer.allocate(head.length + append.suffix().length);
+    putAbove(append.column(), newest, value.put(head).put(append.suffix()).array());
+  }
+
+  private void readValue(Mutation.ReadValue read) {
+    NewCell newest = newest(read.column());
+    values.add(ByteBuffer.wrap(newest == null ? NOTHING : newest.value()));
+    valueBytes += values.getLast().remaining();
+    if (valueBytes > read.mostBytes()) {
+      fail(new Outcome.TooLarge());
+    }
+  }
+
+  private void fail(Outcome.Decided reason) {
+    failure = failure == null ? reason : failure;
+  }
+
+  private void putAbove(Column column, @Nullable NewCell newest, byte[] value) {
+    draft.put(version(column, timestampAbove(newest), true, value));
   }
 
   /** A client may have chosen a timestamp in the future. */
   private long timestampAbove(@Nullable NewCell newest) {
-    if (newest == null || newest.timestamp() <= pickedTimestamp) {
+    if (newest == null || newest.timestamp() < pickedTimestamp) {
       return pickedTimestamp;
     }
-    // Steps of a whole millisecond would carry a busy counter ever further into the future.
-    return change.keepsFutureTimestamps() || schema.hasWholeMillis()
-        ? newest.timestamp()
-        : Math.min(newest.timestamp(), Long.MAX_VALUE - 1) + 1;
+    boolean keeps =
+        switch (change.stamping().onNewest()) {
+          // Steps of a whole millisecond would carry a busy counter ever further into the future.
+          case USUAL -> !schema.hasWholeMillis() && newest.timestamp() > pickedTimestamp;
+          case REPLACE -> false;
+          case KEEP -> !draft.hasPut(newest);
+        };
+    long step = schema.unit().atOrAfter(schema.nextAbove(0));
+    return keeps && newest.timestamp() <= Long.MAX_VALUE - step
+        ? newest.timestamp() + step
+        : newest.timestamp();
   }
 
-  private void delete(NewCell tombstone) {
-    for (NavigableSet<NewCell> set : List.of(cells, stored, replaceable)) {
-      Iterator<NewCell> following = set.tailSet(tombstone, true).iterator();
-      while (following.hasNext() && tombstone.covers(following.next())) {
-        following.remove();
-      }
+  private void deleteTimes(Mutation.DeleteTimes delete) {
+    TimeRange given = delete.times();
+    TimeRange times =
+        given == null
+            ? new TimeRange(0, pickedTimestamp)
+            : given.convert(change.stamping().unit(), schema.unit());
+    cellsPassed += draft.delete(tombstone(delete.family(), delete.qualifier()), times);
+    if (cellsPassed > MOST_CELLS_PASSED) {
+      throw new InvalidRequestException(
+          "a change of so many puts cannot have so many deletes by time of a family or a row");
     }
-    cells.add(tombstone);
   }
 
-  private void replace(NewCell cell) {
-    replaceIn(cells, cell);
-    if (readsItsRow) {
-      replaceIn(replaceable, cell);
-    }
-  }
-
-  private static void replaceIn(NavigableSet<NewCell> set, NewCell cell) {
-    if (!set.add(cell)) {
-      set.remove(cell);
-      set.add(cell);
+  private void deleteNewest(NewCell column) {
+    NewCell version = newestToDelete.higher(column);
+    if (version != null && column.covers(version)) {
+      newestToDelete.remove(version);
+      draft.delete(column, TimeRange.at(version.timestamp()));
+    } else {
+      draft.deleteStored(column, TimeRange.NONE);
     }
   }
 
   /** The column's newest version, as the mutations so far have left it. */
   private @Nullable NewCell newest(Column column) {
-    NewCell beforeVersions = tombstone(column);
-    long lowest = 0;
-    NewCell newest = null;
-    for (NavigableSet<NewCell> set : List.of(stored, cells)) {
-      NewCell first = set.higher(beforeVersions);
-      if (first != null && beforeVersions.covers(first) && first.timestamp() >= lowest) {
-        newest = first;
-        lowest = first.timestamp();
-      }
-    }
-    return newest == null || expiry.hidesByTime(schema.named(column.family()), lowest)
+    NewCell newest = draft.newest(tombstone(column));
+    return newest == null || expiry.hidesByTime(schema.named(column.family()), newest.timestamp())
         ? null
         : newest;
   }
 
+  private NewCell stored(ResultCell cell) {
+    return version(cell.column(), cell.timestampMicros(), cell.picked(), cell.value());
+  }
+
+  private NewCell selected(ResultCell cell) {
+    var condition = (Condition.OnCells) requireNonNull(change.condition());
+    return stored(cell.convert(condition.selection().unit(), schema.unit()));
+  }
+
   /** A version whose timestamp came with the change. */
-  private NewCell givenVersion(Column column, long timestamp, boolean isPicked, byte[] value) {
+  private NewCell givenVersion(Column column, long given, boolean isPicked, byte[] value) {
+    if (given < 0) {
+      throw new InvalidRequestException("a timestamp cannot be negative");
+    }
+    TimestampUnit unit = change.stamping().unit();
+    if (unit == TimestampUnit.MICROS && schema.hasWholeMillis()) {
+      TimestampUnit.MILLIS.requireWhole(given);
+    }
+    long timestamp = unit.convert(given, schema.unit());
     NewCell version = version(column, timestamp, isPicked, value);
     if (addsNothing.test(version)) {
       return version;
@@ -371,14 +400,7 @@ public final class EditBuilder {
   }
 
   private NewCell version(Column column, long timestamp, boolean isPicked, byte[] value) {
-    if (timestamp < 0) {
-      throw new InvalidRequestException("a timestamp cannot be negative");
-    }
-    if (schema.roundedDown(timestamp) != timestamp) {
-      throw new InvalidRequestException(
-          "the table's granularity is milliseconds, so a timestamp must be a multiple of 1000, not "
-              + timestamp);
-    }
+
     FamilySpec family = schema.named(column.family());
     return new NewCell(
         CellType.PUT,
@@ -391,6 +413,15 @@ public final class EditBuilder {
   }
 
   private NewCell tombstone(Column column) {
-    return NewCell.deleteColumn(schema.named(column.family()).id(), column.qualifier());
+    return tombstone(column.family(), column.qualifier());
+  }
+
+  /** Of the row if there is no family, and else of the family if there is no qualifier. */
+  private NewCell tombstone(@Nullable String family, byte @Nullable [] qualifier) {
+    if (family == null) {
+      return NewCell.DELETE_ROW;
+    }
+    int id = schema.named(family).id();
+    return qualifier == null ? NewCell.deleteFamily(id) : NewCell.deleteColumn(id, qualifier);
   }
 }

@@ -35,6 +35,15 @@ record NewCell(
     return order != 0 ? order : Long.compare(other.timestamp, timestamp);
   }
 
+  NewCell withValue(byte[] other) {
+    return new NewCell(kind, family, qualifier, timestamp, picked, limitsVersion, other);
+  }
+
+  /** A key for this column's version with a timestamp. */
+  NewCell at(long other) {
+    return new NewCell(CellType.PUT, family, qualifier, other, false, 0, NOTHING);
+  }
+
   /** Whether {@code other} lies in this tombstone's scope. */
   boolean covers(NewCell other) {
     return switch (kind) {

@@ -33,7 +33,7 @@ public final class Expiry {
         horizons.only(
             it -> {
               FamilySpec family = schema.withId(it.family());
-              return family != null && it.oldestKeptMicros() > family.oldestKept(now);
+              return family != null && it.oldestKept() > family.oldestKept(now);
             });
   }
 
@@ -73,9 +73,9 @@ public final class Expiry {
   public boolean hidesByHorizonSince(Expiry earlier, byte[] row, int family, long timestamp) {
     for (Horizon it : ahead.all()) {
       if (it.family() == family
-          && timestamp < it.oldestKeptMicros()
+          && timestamp < it.oldestKept()
           && it.rows().contains(row)
-          && it.oldestKeptMicros() > earlier.oldestKeptIn(family)
+          && it.oldestKept() > earlier.oldestKeptIn(family)
           && !earlier.ahead.all().contains(it)) {
         hidByHorizon = true;
         return true;

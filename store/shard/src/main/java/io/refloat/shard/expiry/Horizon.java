@@ -8,15 +8,15 @@ import java.util.stream.Stream;
 
 /**
  * A tombstone by timestamp: it hides the puts of one family that were written before it and lie
- * below {@code oldestKeptMicros}. Like any tombstone it spares later puts, whose timestamps may be
- * lower still if the time has gone back.
+ * below {@code oldestKept}. Like any tombstone it spares later puts, whose timestamps may be lower
+ * still if the time has gone back.
  *
  * @param rows those of the shard that logged it. Sequences say nothing about the order of edits to
  *     two shards, so after a merge it must not reach the rows of the other
  */
-public record Horizon(int family, KeyRange rows, Sequence loggedAt, long oldestKeptMicros) {
+public record Horizon(int family, KeyRange rows, Sequence loggedAt, long oldestKept) {
   boolean hides(StoredCell put) {
-    return put.timestamp() < oldestKeptMicros
+    return put.timestamp() < oldestKept
         && put.family() == family
         && put.sequence().isBefore(loggedAt)
         && rows.contains(put.array(), put.rowFrom(), put.rowTo());
@@ -25,7 +25,7 @@ public record Horizon(int family, KeyRange rows, Sequence loggedAt, long oldestK
   /** Whether it hides all that the other does. */
   boolean covers(Horizon other) {
     return family == other.family
-        && oldestKeptMicros >= other.oldestKeptMicros
+        && oldestKept >= other.oldestKept
         && !loggedAt.isBefore(other.loggedAt)
         && rows.covers(other.rows);
   }
@@ -40,6 +40,6 @@ public record Horizon(int family, KeyRange rows, Sequence loggedAt, long oldestK
   }
 
   Horizon within(KeyRange range) {
-    return new Horizon(family, rows.intersect(range), loggedAt, oldestKeptMicros);
+    return new Horizon(family, rows.intersect(range), loggedAt, oldestKept);
   }
 }

@@ -60,7 +60,7 @@ public record Horizons(List<Horizon> all, WriterLags lags) {
         .anyMatch(
             it ->
                 it.family() == family
-                    && highestTimestamp < it.oldestKeptMicros()
+                    && highestTimestamp < it.oldestKept()
                     && newest.isBefore(it.loggedAt())
                     && it.rows().covers(rows));
   }
@@ -134,7 +134,7 @@ public record Horizons(List<Horizon> all, WriterLags lags) {
       out.writeVarLong(horizon.family());
       out.writeVarLong(horizon.loggedAt().epoch());
       out.writeVarLong(horizon.loggedAt().counter());
-      out.writeVarLong(horizon.oldestKeptMicros());
+      out.writeVarLong(horizon.oldestKept());
     }
   }
 

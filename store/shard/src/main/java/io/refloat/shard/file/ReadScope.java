@@ -72,6 +72,7 @@ public final class ReadScope {
   private long deadCells;
   private long cellsExamined;
   private long cellsReturned;
+  private long valueBytes;
   private @Nullable CompletableFuture<Boolean> horizon;
 
   // Guarded by this, since files are fetched from side by side.
@@ -212,6 +213,15 @@ public final class ReadScope {
   public void noteCells(long examined, long returned) {
     cellsExamined += examined;
     cellsReturned += returned;
+  }
+
+  /** Of the values in a change's outcome, which its reply will carry. */
+  public void noteValueBytes(long bytes) {
+    valueBytes = bytes;
+  }
+
+  public long valueBytes() {
+    return valueBytes;
   }
 
   public long cellsExamined() {

@@ -46,6 +46,11 @@ public final class LiveMemtable implements Memtable {
     heapBytes = arena.heapBytes() + cells * INDEX_BYTES_PER_CELL;
   }
 
+  /** Only for the thread that adds, or one that has taken over from it. */
+  public long highestPutTimestamp() {
+    return highestTimestamp;
+  }
+
   /** Goes through the edits in order. For a table that takes no more. */
   public void forEachReceipt(Consumer<HistoryEntry> action) {
     for (int chunk = 0; chunk <= arena.lastChunk(); chunk++) {

@@ -9,8 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * An atomic change to one row: if the condition is met, the mutations are applied in order.
  *
- * @param keepsFutureTimestamps what must become a column's newest version replaces one that lies in
- *     the future, and is not added above it
+ * @param stamping how its timestamps are counted and picked
  * @param pinned the families with which its sender's work began
  * @param senderMicros the wall clock of whoever chose its timestamps, as it was sent; 0 if unknown
  */
@@ -19,23 +18,17 @@ public record Change(
     byte[] row,
     @Nullable Condition condition,
     List<Mutation> mutations,
-    boolean keepsFutureTimestamps,
+    Stamping stamping,
     FamilySet pinned,
     long senderMicros) {
   public Change(ChangeId id, byte[] row, @Nullable Condition condition, List<Mutation> mutations) {
-    this(id, row, condition, mutations, false, FamilySet.NONE, 0);
+    this(id, row, condition, mutations, Stamping.USUAL, FamilySet.NONE, 0);
   }
 
   /** For one that is named by an idempotency token: the same, as that table knows it. */
   public Change withTokenOf(Schema schema) {
     return new Change(
-        id.within(schema.tokenScope()),
-        row,
-        condition,
-        mutations,
-        keepsFutureTimestamps,
-        pinned,
-        senderMicros);
+        id.within(schema.tokenScope()), row, condition, mutations, stamping, pinned, senderMicros);
   }
 
   /** Whether it does the same whatever its row holds. */
@@ -46,21 +39,39 @@ public record Change(
           || it instanceof Mutation.PutRounded
           || it instanceof Mutation.DeleteColumn
           || it instanceof Mutation.DeleteFamily
-          || it instanceof Mutation.DeleteRow)) {
+          || it instanceof Mutation.DeleteRow
+          || (it instanceof Mutation.DeleteTimes delete && !delete.sparesOlder()))) {
         return false;
       }
     }
     return condition == null;
   }
 
-  /** Whether any of its puts leaves the timestamp to the shard. */
+  /** Whether any of its mutations leaves a timestamp to the shard. */
   public boolean needsPickedTimestamp() {
     return mutations.stream()
         .anyMatch(
             it ->
                 it instanceof Mutation.Increment
                     || it instanceof Mutation.PutNewest
+                    || it instanceof Mutation.Append
+                    || (it instanceof Mutation.DeleteTimes delete && delete.times() == null)
                     || (it instanceof Mutation.Put put && put.timestampMicros().isEmpty()));
+  }
+
+  /** False if the outcome is larger than any that it can have. */
+  public boolean mayHaveHad(Outcome.Applied outcome) {
+    return outcome.counters().size() + outcome.values().size() <= mutations.size()
+        && (outcome.values().isEmpty() || readsValues());
+  }
+
+  public boolean readsValues() {
+    for (int i = 0; i < mutations.size(); i++) {
+      if (mutations.get(i) instanceof Mutation.ReadValue) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Refuses to let a new family stand in for a dropped one of the same name. */
@@ -113,6 +124,10 @@ public record Change(
       case Mutation.DeleteColumn it -> Stream.of(it.column().family());
       case Mutation.DeleteFamily it -> Stream.of(it.family());
       case Mutation.DeleteRow _ -> Stream.empty();
+      case Mutation.Append it -> Stream.of(it.column().family());
+      case Mutation.ReadValue it -> Stream.of(it.column().family());
+      case Mutation.DeleteNewest it -> Stream.of(it.column().family());
+      case Mutation.DeleteTimes it -> Stream.ofNullable(it.family());
     };
   }
 }

@@ -12,6 +12,7 @@ import java.util.List;
  * @param former the limits that were raised, oldest first
  * @param returned rows that have other former limits
  * @param lags of the writers of one shard, for which its limits on age wait
+ * @param unit of its stored timestamps, which is the same in all families of a table
  */
 public record FamilySpec(
     int id,
@@ -21,7 +22,8 @@ public record FamilySpec(
     List<FormerLimits> former,
     ReturnedRanges returned,
     InheritedSteps inherited,
-    List<WriterLag> lags) {
+    List<WriterLag> lags,
+    TimestampUnit unit) {
   /** One that goes by its own cluster's time alone. */
   public FamilySpec(
       int id, String name, int maxVersions, long maxAgeMicros, List<FormerLimits> former) {
@@ -33,7 +35,8 @@ public record FamilySpec(
         former,
         ReturnedRanges.NONE,
         InheritedSteps.NONE,
-        List.of());
+        List.of(),
+        TimestampUnit.MICROS);
   }
 
   /** A family whose limits have never been raised. */
@@ -55,16 +58,20 @@ public record FamilySpec(
    * to every put, and another server may end it earlier, so it counts as a present one.
    */
   public long oldestKept(ClusterInstant now) {
-    long byCluster = oldestKeptWithoutLags(now);
+    long byCluster = oldestKeptMicros(now);
     long oldest = byCluster;
     for (int i = 0; i < lags.size(); i++) {
       oldest = Math.min(oldest, lags.get(i).oldestKept(byCluster, now.steps().shiftMicros()));
     }
-    return oldest;
+    return unit.atOrAfter(oldest);
   }
 
   /** The same for rows to which no slow writer has put anything. */
   public long oldestKeptWithoutLags(ClusterInstant now) {
+    return unit.atOrAfter(oldestKeptMicros(now));
+  }
+
+  private long oldestKeptMicros(ClusterInstant now) {
     long present = maxAgeMicros <= 0 ? 0 : inherited.oldestKept(now.oldestKept(maxAgeMicros));
     return former.isEmpty() || !former.getLast().ending()
         ? present
@@ -73,7 +80,7 @@ public record FamilySpec(
 
   /** The parts of a range in which no lag keeps a cell at {@code now}. */
   public List<KeyRange> rowsWithoutLags(KeyRange range, ClusterInstant now) {
-    long byCluster = oldestKeptWithoutLags(now);
+    long byCluster = oldestKeptMicros(now);
     List<KeyRange> parts = List.of(range);
     for (WriterLag lag : lags) {
       if (lag.oldestKept(byCluster, now.steps().shiftMicros()) < byCluster) {
@@ -81,6 +88,17 @@ public record FamilySpec(
       }
     }
     return parts;
+  }
+
+  /** Whether a stored version may be hidden by the number of those above it. */
+  public boolean limitsVersions() {
+    return isLimit(maxVersions)
+        || former.stream().anyMatch(it -> isLimit(it.maxVersions()))
+        || !returned.all().isEmpty();
+  }
+
+  private static boolean isLimit(int maxVersions) {
+    return Integer.toUnsignedLong(maxVersions) < Integer.MAX_VALUE;
   }
 
   /** The former limits of the row with this key. */
@@ -98,7 +116,7 @@ public record FamilySpec(
                 it -> it.family() == id && (maxAgeMicros > 0 || it.limitsVersion() <= lastRaised))
             .toList();
     return new FamilySpec(
-        id, name, maxVersions, maxAgeMicros, former, returned, inherited, followed);
+        id, name, maxVersions, maxAgeMicros, former, returned, inherited, followed, unit);
   }
 
   /**
@@ -107,7 +125,7 @@ public record FamilySpec(
    */
   public void requireAgreedAge(long timestamp, long senderMicros, long nowMicros) {
     long lag = WriterLag.between(senderMicros, nowMicros);
-    if (lag > 0 && maxAgeMicros > 0 && senderMicros - timestamp < maxAgeMicros) {
+    if (lag > 0 && maxAgeMicros > 0 && senderMicros - unit.microsOf(timestamp) < maxAgeMicros) {
       throw new SenderBehindException(lag);
     }
   }

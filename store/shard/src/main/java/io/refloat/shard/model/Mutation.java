@@ -1,6 +1,7 @@
 package io.refloat.shard.model;
 
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /** One part of a change. A delete removes what exists, and hides no later put. */
 public sealed interface Mutation {
@@ -38,6 +39,20 @@ public sealed interface Mutation {
   /** Adds to a counter of 8 bytes, big-endian. A missing cell counts as 0. */
   record Increment(Column column, long amount) implements Mutation {}
 
+  /**
+   * Adds bytes to the end of the newest value. A missing cell counts as empty.
+   *
+   * @param mostBytes of the values that the change's appends have made, with this one
+   */
+  record Append(Column column, byte[] suffix, int mostBytes) implements Mutation {}
+
+  /**
+   * Changes nothing. Adds the newest value, or an empty one, to the outcome's values.
+   *
+   * @param mostBytes of those values, with this one
+   */
+  record ReadValue(Column column, int mostBytes) implements Mutation {}
+
   /** Adds a version that is the newest, even if a client has chosen a timestamp in the future. */
   record PutNewest(Column column, byte[] value) implements Mutation {}
 
@@ -49,4 +64,26 @@ public sealed interface Mutation {
   record DeleteFamily(String family) implements Mutation {}
 
   record DeleteRow() implements Mutation {}
+
+  /**
+   * Deletes the versions in a range of time.
+   *
+   * @param family null for the whole row
+   * @param qualifier null for the whole family
+   * @param times null for all up to the timestamp that the shard picks for the change
+   */
+  record DeleteTimes(
+      @Nullable String family, byte @Nullable [] qualifier, @Nullable TimeRange times)
+      implements Mutation {
+    /**
+     * Whether it may leave older versions. Then it must also remove those that were past the limit
+     * on versions, or they would come back.
+     */
+    public boolean sparesOlder() {
+      return times != null && times.first() > 0;
+    }
+  }
+
+  /** The nth of these for a column deletes the nth newest version that it had before the change. */
+  record DeleteNewest(Column column) implements Mutation {}
 }

@@ -20,6 +20,7 @@ public final class Schema {
   private final FamilySet familySet;
   private final boolean limitsAge;
   private final boolean wholeMillis;
+  private final TimestampUnit unit;
   private final long tokenScope;
   private final Access access;
 
@@ -58,6 +59,7 @@ public final class Schema {
       byId.put(family.id(), family);
       byName.put(family.name(), family);
     }
+    unit = families.isEmpty() ? TimestampUnit.MICROS : families.getFirst().unit();
     limitsAge = families.stream().anyMatch(family -> family.maxAgeMicros() > 0);
   }
 
@@ -112,12 +114,25 @@ public final class Schema {
     return wholeMillis;
   }
 
-  /** The highest timestamp that the table can hold and that is not above {@code micros}. */
+  /** That of its stored timestamps. A table of whole milliseconds may store microseconds. */
+  public TimestampUnit unit() {
+    return unit;
+  }
+
+  /** Refuses a request whose unit could not tell two of the table's versions apart. */
+  public void requireUnit(TimestampUnit ofRequest) {
+    if (ofRequest == TimestampUnit.MILLIS && !wholeMillis) {
+      throw new InvalidRequestException(
+          "the table's granularity is microseconds, so a request cannot count in milliseconds");
+    }
+  }
+
+  /** The latest time that the table can hold and that is not above {@code micros}. */
   public long roundedDown(long micros) {
     return wholeMillis ? micros - Math.floorMod(micros, 1_000) : micros;
   }
 
-  /** The lowest timestamp that the table can hold and that is above {@code micros}. */
+  /** The earliest time that the table can hold and that is above {@code micros}. */
   public long nextAbove(long micros) {
     return roundedDown(micros) + (wholeMillis ? 1_000 : 1);
   }

@@ -15,6 +15,8 @@ import java.util.stream.Stream;
  * @param tellPicked asks for {@link ResultCell#picked}
  * @param requiredFamilies which the table must have, though they are not read
  * @param qualifiers narrows whatever the rest selects
+ * @param unit of its own timestamps, those of its tests, and those of the cells returned
+ * @param tests a row that fails any of these has no cell to return
  */
 public record Selection(
     List<String> families,
@@ -26,7 +28,9 @@ public record Selection(
     boolean tellPicked,
     List<String> requiredFamilies,
     KeyRange qualifiers,
-    CellFilters filters) {
+    CellFilters filters,
+    TimestampUnit unit,
+    List<ColumnTest> tests) {
   /** The newest version of every column. */
   public static final Selection NEWEST = new Selection(List.of(), List.of(), 1, 0, 0, 0);
 
@@ -50,6 +54,49 @@ public record Selection(
         CellFilters.NONE);
   }
 
+  /** In microseconds, and with no test. */
+  public Selection(
+      List<String> families,
+      List<Column> columns,
+      int maxVersions,
+      long fromMicros,
+      long untilMicros,
+      int maxColumns,
+      boolean tellPicked,
+      List<String> requiredFamilies,
+      KeyRange qualifiers,
+      CellFilters filters) {
+    this(
+        families,
+        columns,
+        maxVersions,
+        fromMicros,
+        untilMicros,
+        maxColumns,
+        tellPicked,
+        requiredFamilies,
+        qualifiers,
+        filters,
+        TimestampUnit.MICROS,
+        List.of());
+  }
+
+  /** The same numbers, counted in another unit. */
+  public Selection in(TimestampUnit other) {
+    return with(maxColumns, filters, other, tests);
+  }
+
+  public Selection inRowsPassing(List<ColumnTest> others) {
+    return with(maxColumns, filters, unit, others);
+  }
+
+  /** Its range of time, as a table stores timestamps. */
+  public TimeRange timesIn(Schema schema) {
+    schema.requireUnit(unit);
+    return new TimeRange(fromMicros, untilMicros == 0 ? Long.MAX_VALUE : untilMicros - 1)
+        .convert(unit, schema.unit());
+  }
+
   /** Whether it would select a family of an {@code earlier} schema that this one has dropped. */
   public boolean selectsDropped(FamilySet earlier, Schema schema) {
     return schema.hasDroppedAnyOf(earlier)
@@ -68,7 +115,8 @@ public record Selection(
   Stream<String> namedFamilies() {
     return Stream.concat(
         Stream.concat(families.stream(), requiredFamilies.stream()),
-        columns.stream().map(Column::family));
+        Stream.concat(columns.stream(), tests.stream().map(ColumnTest::column))
+            .map(Column::family));
   }
 
   /** The same without its limit on columns. */
@@ -87,16 +135,23 @@ public record Selection(
   }
 
   private Selection withAllColumnsAnd(CellFilters others) {
+    return with(0, others, unit, tests);
+  }
+
+  private Selection with(
+      int maxColumns, CellFilters filters, TimestampUnit unit, List<ColumnTest> tests) {
     return new Selection(
         families,
         columns,
         maxVersions,
         fromMicros,
         untilMicros,
-        0,
+        maxColumns,
         tellPicked,
         requiredFamilies,
         qualifiers,
-        others);
+        filters,
+        unit,
+        tests);
   }
 }

@@ -1,7 +1,6 @@
 package io.refloat.shard.read;
 
 import io.refloat.filter.ByteRegex;
-import io.refloat.shard.cells.ByteReader;
 import io.refloat.shard.cells.StoredCell;
 import io.refloat.shard.model.CellFilters;
 import io.refloat.shard.model.KeyRange;
@@ -39,22 +38,11 @@ final class CellMatcher {
   }
 
   boolean acceptsValueOf(StoredCell put) {
-    if (!looksAtValues) {
-      return true;
-    }
-    if (!put.isChunked()) {
-      ByteReader value = put.value();
-      return acceptsValue(value.array(), value.position(), value.remaining());
-    }
-    work.allocate(put.valueBytes());
-    work.compute(put.valueBytes() / Long.BYTES);
-    boolean accepted = acceptsValue(put.copyValue(), 0, put.valueBytes());
-    work.release(put.valueBytes());
-    return accepted;
+    return !looksAtValues || work.testValue(put, this::acceptsValue);
   }
 
-  private boolean acceptsValue(byte[] bytes, int from, int length) {
-    return valueRange.contains(bytes, from, from + length)
-        && (values == null || work.matches(values, ByteBuffer.wrap(bytes, from, length)));
+  private boolean acceptsValue(byte[] bytes, int from, int to) {
+    return valueRange.contains(bytes, from, to)
+        && (values == null || work.matches(values, ByteBuffer.wrap(bytes, from, to - from)));
   }
 }

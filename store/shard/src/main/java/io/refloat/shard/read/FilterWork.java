@@ -4,6 +4,8 @@ import io.refloat.filter.ByteRegex;
 import io.refloat.filter.FilterMeter;
 import io.refloat.filter.InvalidFilterException;
 import io.refloat.filter.ServerPatternLimits;
+import io.refloat.shard.cells.ByteReader;
+import io.refloat.shard.cells.StoredCell;
 import io.refloat.shard.file.ReadScope;
 import io.refloat.shard.model.BytePattern;
 import io.refloat.shard.model.InvalidRequestException;
@@ -15,6 +17,11 @@ import org.jspecify.annotations.Nullable;
  * thread or a shard's lock, lets others run and ends at its deadline, as any long read does.
  */
 final class FilterWork implements FilterMeter {
+  /** A test of the bytes from one index up to another. */
+  interface ValueTest {
+    boolean accepts(byte[] bytes, int from, int to);
+  }
+
   private static final int STEPS_PER_MOVE = 64;
 
   private final ReadScope scope;
@@ -46,6 +53,19 @@ final class FilterWork implements FilterMeter {
     return regex.matches(bytes, this);
   }
 
+  /** A value that lies in chunks is fetched, and counted for as long as it is held. */
+  boolean testValue(StoredCell put, ValueTest test) {
+    if (!put.isChunked()) {
+      ByteReader value = put.value();
+      return test.accepts(value.array(), value.position(), value.position() + value.remaining());
+    }
+    allocate(put.valueBytes());
+    compute(put.valueBytes() / Long.BYTES);
+    boolean accepted = test.accepts(put.copyValue(), 0, put.valueBytes());
+    scope.adjustCursors(-put.valueBytes());
+    return accepted;
+  }
+
   long moves() {
     return steps / STEPS_PER_MOVE;
   }
@@ -60,9 +80,5 @@ final class FilterWork implements FilterMeter {
   @Override
   public void allocate(long bytes) {
     scope.adjustCursors(bytes);
-  }
-
-  void release(long bytes) {
-    scope.adjustCursors(-bytes);
   }
 }

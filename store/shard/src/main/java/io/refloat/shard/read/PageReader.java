@@ -7,10 +7,13 @@ import io.refloat.shard.file.ReadScope;
 import io.refloat.shard.model.KeyRange;
 import io.refloat.shard.model.Page;
 import io.refloat.shard.model.ResultRow;
+import io.refloat.shard.model.RowPosition;
 import io.refloat.shard.model.ScanSpec;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one {@linkplain Reads#page page} of a scan. */
@@ -27,13 +30,24 @@ final class PageReader {
   private final FilterWork filtering;
   private final KeyMatcher keys;
   private final CellMatcher cells;
+  private final @Nullable RowTests tests;
+
+  /** Finds the rows, and tests them. */
   private final RowWalk walk;
+
+  /** Reads the rows that pass. It is the same walk if there is no test. */
+  private final RowWalk readWalk;
+
   private final List<ResultRow> rows = new ArrayList<>();
   private long cellsReturned;
 
   /** {@code range} is the scan's part of the shard. */
   PageReader(
-      List<CellCursor> sources, KeyRange range, ScanSpec scan, ReadPlan plan, ReadScope scope) {
+      Supplier<List<CellCursor>> cursors,
+      KeyRange range,
+      ScanSpec scan,
+      ReadPlan plan,
+      ReadScope scope) {
     this.range = range;
     this.scan = scan;
     this.plan = plan;
@@ -41,17 +55,26 @@ final class PageReader {
     filtering = new FilterWork(scope);
     keys = new KeyMatcher(scan.keys(), filtering);
     cells = new CellMatcher(plan.filters(), filtering);
+    tests = plan.tests(filtering);
+    readWalk = walkOver(cursors.get(), plan::narrow);
+    // The rest of a row must be found even if the tested cells have gone since.
+    walk =
+        tests == null
+            ? readWalk
+            : walkOver(cursors.get(), scan.after() == null ? tests::narrow : _ -> {});
+  }
+
+  private RowWalk walkOver(List<CellCursor> sources, Consumer<List<CellCursor>> narrow) {
     if (scan.reversed()) {
-      walk = new RowWalk.Reverse(sources, range, scope);
-    } else {
-      plan.narrow(sources); // in reverse, each row would skip the same blocks again
-      walk = new RowWalk.Forward(sources, range);
+      return new RowWalk.Reverse(sources, range, scope);
     }
+    narrow.accept(sources); // in reverse, each row would skip the same blocks again
+    return new RowWalk.Forward(sources, range);
   }
 
   Page read(Sequence visible, long maxMoves) {
     Page page = fill(visible, filtering.moves(), maxMoves);
-    scope.noteCells(walk.moves(), cellsReturned);
+    scope.noteCells(moves(), cellsReturned);
     return page;
   }
 
@@ -62,7 +85,7 @@ final class PageReader {
     StoredCell cell;
     while ((cell = walk.nextRow()) != null) {
       boolean full = rows.size() == scan.maxRows() || bytes > scan.maxBytes();
-      if (full || walk.moves() + filtering.moves() - compiling >= maxMoves) {
+      if (full || moves() + filtering.moves() - compiling >= maxMoves) {
         return new Page(rows, walk.resumeWith(cell.copyRow()));
       }
       if (!keys.acceptsRowOf(cell)) {
@@ -70,15 +93,12 @@ final class PageReader {
         walk.seekWanted(keys);
         continue;
       }
-      var reader = new RowReader(walk.cursor(), plan, cells, cell, scan.maxBytes(), scope);
-      if (scan.cutsForWork()) {
-        reader.limitWork(PAGES_OF_WORK_PER_PIECE * maxMoves);
+      RowReader reader = readerOf(cell, cell.hasRowOf(start) ? scan.after() : null, maxMoves);
+      if (reader == null) {
+        continue;
       }
       if (!rows.isEmpty()) {
         reader.giveUpPast(scan.maxBytes() - bytes);
-      }
-      if (scan.after() != null && cell.hasRowOf(start)) {
-        reader.resume(scan.after());
       }
       ResultRow row = reader.read();
       if (reader.hasChanged()) {
@@ -97,6 +117,31 @@ final class PageReader {
       }
     }
     return new Page(rows, beyondShard());
+  }
+
+  /** Null if the row fails a test. One that is resumed has passed for its first piece. */
+  private @Nullable RowReader readerOf(
+      StoredCell cell, @Nullable RowPosition after, long maxMoves) {
+    StoredCell row = cell;
+    if (tests != null) {
+      row = StoredCell.beforeRow(cell.copyRow());
+      if (after == null && !tests.pass(walk.cursor(), row, scope)) {
+        return null;
+      }
+      readWalk.skipTo(row);
+    }
+    var reader = new RowReader(readWalk.cursor(), plan, cells, row, scan.maxBytes(), scope);
+    if (scan.cutsForWork()) {
+      reader.limitWork(PAGES_OF_WORK_PER_PIECE * maxMoves);
+    }
+    if (after != null) {
+      reader.resume(after);
+    }
+    return reader;
+  }
+
+  private long moves() {
+    return tests == null ? walk.moves() : walk.moves() + readWalk.moves();
   }
 
   /** Where the scan goes on once it has seen its part of this shard; null if nowhere. */

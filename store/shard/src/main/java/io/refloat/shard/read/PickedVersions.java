@@ -1,9 +1,7 @@
 package io.refloat.shard.read;
 
 import io.refloat.shard.cells.CellCursor;
-import io.refloat.shard.cells.CellType;
 import io.refloat.shard.cells.MergedCursor;
-import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.cells.StoredCell;
 import io.refloat.shard.cells.VersionFilter;
 import io.refloat.shard.expiry.Expiry;
@@ -21,7 +19,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 
 /**
  * Finds the versions whose timestamps a server picked, in the milliseconds of a change's
@@ -69,7 +67,7 @@ public final class PickedVersions {
 
   /** The cells have no values. */
   public List<ResultCell> read(List<CellCursor> sources, StoredCell row, ReadScope scope) {
-    return read(new Search(new MergedCursor(sources, row), scope, false), row);
+    return search(sources, row, scope, false);
   }
 
   /** Whether {@link #read} has found a version that a former limit may have hidden. */
@@ -79,116 +77,63 @@ public final class PickedVersions {
 
   /** Those of the versions that a read would show. It passes all that are newer in the column. */
   public List<ResultCell> walk(List<CellCursor> sources, StoredCell row, ReadScope scope) {
-    return read(new Search(new MergedCursor(sources, row), scope, true), row);
+    return search(sources, row, scope, true);
   }
 
-  private List<ResultCell> read(Search search, StoredCell row) {
-    Sequence rowDeleted = search.deletedAt(row, CellType.DELETE_ROW, Sequence.FIRST);
-    Sequence familyDeleted = rowDeleted;
-    Sequence columnDeleted = rowDeleted;
+  private List<ResultCell> search(
+      List<CellCursor> sources, StoredCell row, ReadScope scope, boolean walks) {
+    var walk = new ColumnWalk(new MergedCursor(sources, row), row, expiry, scope);
+    List<ResultCell> found = new ArrayList<>();
+    VersionFilter limits = null;
     Wanted previous = null;
-    for (Wanted next : wanted) {
-      StoredCell column = row.beforeColumn(next.family, next.column.qualifier());
-      boolean newFamily = previous == null || previous.family != next.family;
-      if (newFamily) {
-        StoredCell family = row.beforeFamily(next.family);
-        familyDeleted = search.deletedAt(family, CellType.DELETE_FAMILY, rowDeleted);
-      }
+    for (Wanted milli : wanted) {
       if (previous == null
-          || newFamily
-          || !Arrays.equals(previous.column.qualifier(), next.column.qualifier())) {
-        columnDeleted = search.deletedAt(column, CellType.DELETE_COLUMN, familyDeleted);
-        search.beginColumn(column, next);
+          || previous.family != milli.family
+          || !Arrays.equals(previous.column.qualifier(), milli.column.qualifier())) {
+        walk.enter(milli.family, milli.column.qualifier());
+        limits = walks ? new VersionFilter(familyOf(milli)) : null;
       }
-      search.collect(column, next, columnDeleted);
-      previous = next;
+      Consumer<StoredCell> add =
+          put -> {
+            scope.chargeResult(HEAP_PER_VERSION);
+            found.add(new ResultCell(milli.column, put.timestamp(), NO_VALUE, put.isPicked()));
+          };
+      if (limits == null) {
+        seekThrough(walk, milli, add);
+      } else {
+        walkThrough(walk, milli, limits, add);
+      }
+      previous = milli;
     }
-    return search.found;
+    return found;
   }
 
-  private final class Search {
-    private final MergedCursor cursor;
-    private final ReadScope scope;
-    private final List<ResultCell> found = new ArrayList<>();
-    private final boolean walks;
-    private @Nullable VersionFilter limits;
-    private long movesNoted;
-
-    Search(MergedCursor cursor, ReadScope scope, boolean walks) {
-      this.walks = walks;
-      this.cursor = cursor;
-      this.scope = scope;
-    }
-
-    /** The later of {@code wider} and the latest tombstone of the scope that begins at the key. */
-    Sequence deletedAt(StoredCell key, CellType kind, Sequence wider) {
-      StoredCell cell = seek(key);
-      return cell != null && cell.kind() == kind && cell.compareTo(key.afterAllOf(kind)) < 0
-          ? cell.sequence().max(wider)
-          : wider;
-    }
-
-    void beginColumn(StoredCell column, Wanted first) {
-      if (walks) {
-        limits = new VersionFilter(familyOf(first));
-        seek(column.beforeVersion(Long.MAX_VALUE));
+  /** Of the puts with one timestamp the first is the latest, and has replaced the others. */
+  private void seekThrough(ColumnWalk walk, Wanted milli, Consumer<StoredCell> add) {
+    List<FormerLimits> former = familyOf(milli).former();
+    walk.skipTo(milli.last);
+    StoredCell put;
+    while ((put = walk.putFrom(milli.first)) != null) {
+      if (ofAny || put.isPicked()) {
+        underFormerLimits |= !former.isEmpty() && put.limitsVersion() <= former.getLast().version();
+        add.accept(put);
       }
+      walk.skipTo(put.timestamp() - 1);
     }
+  }
 
-    /** Of the cells with one timestamp the first is the latest, and has replaced the others. */
-    void collect(StoredCell column, Wanted milli, Sequence deleted) {
-      StoredCell end = column.beforeVersion(milli.first - 1);
-      if (limits != null) {
-        walkTo(end, milli, deleted, limits);
-        return;
+  private void walkThrough(
+      ColumnWalk walk, Wanted milli, VersionFilter limits, Consumer<StoredCell> add) {
+    StoredCell put;
+    while (!limits.isExhausted() && (put = walk.putFrom(milli.first)) != null) {
+      if (limits.isVisible(put) && (ofAny || put.isPicked()) && put.timestamp() <= milli.last) {
+        add.accept(put);
       }
-      List<FormerLimits> former = familyOf(milli).former();
-      StoredCell cell = seek(column.beforeVersion(milli.last));
-      while (cell != null && cell.compareTo(end) < 0) {
-        if ((ofAny || cell.isPicked()) && !isGone(cell, deleted)) {
-          underFormerLimits |=
-              !former.isEmpty() && cell.limitsVersion() <= former.getLast().version();
-          add(milli, cell);
-        }
-        cell = seek(column.beforeVersion(cell.timestamp() - 1));
-      }
+      walk.next();
     }
+  }
 
-    private void walkTo(StoredCell end, Wanted milli, Sequence deleted, VersionFilter filter) {
-      StoredCell cell;
-      while ((cell = current()) != null && cell.compareTo(end) < 0 && !filter.isExhausted()) {
-        if (!isGone(cell, deleted)
-            && filter.isVisible(cell)
-            && (ofAny || cell.isPicked())
-            && cell.timestamp() <= milli.last) {
-          add(milli, cell);
-        }
-        cursor.next();
-      }
-    }
-
-    private boolean isGone(StoredCell put, Sequence deleted) {
-      return put.sequence().isBefore(deleted) || expiry.hidesByHorizon(put);
-    }
-
-    private FamilySpec familyOf(Wanted milli) {
-      return schema.named(milli.column.family());
-    }
-
-    private void add(Wanted milli, StoredCell cell) {
-      scope.chargeResult(HEAP_PER_VERSION);
-      found.add(new ResultCell(milli.column, cell.timestamp(), NO_VALUE, cell.isPicked()));
-    }
-
-    private @Nullable StoredCell seek(StoredCell key) {
-      cursor.seek(key);
-      return current();
-    }
-
-    private @Nullable StoredCell current() {
-      scope.noteMoves(cursor.moves() - movesNoted);
-      movesNoted = cursor.moves();
-      return cursor.current();
-    }
+  private FamilySpec familyOf(Wanted milli) {
+    return schema.named(milli.column.family());
   }
 }

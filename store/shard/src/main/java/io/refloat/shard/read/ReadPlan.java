@@ -3,6 +3,7 @@ package io.refloat.shard.read;
 import io.refloat.shard.cells.CellBounds;
 import io.refloat.shard.cells.CellCursor;
 import io.refloat.shard.cells.CellDemand;
+import io.refloat.shard.cells.StoredCell;
 import io.refloat.shard.expiry.Expiry;
 import io.refloat.shard.model.CellFilters;
 import io.refloat.shard.model.Column;
@@ -11,6 +12,7 @@ import io.refloat.shard.model.InvalidRequestException;
 import io.refloat.shard.model.KeyRange;
 import io.refloat.shard.model.Schema;
 import io.refloat.shard.model.Selection;
+import io.refloat.shard.model.TimeRange;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +38,7 @@ public final class ReadPlan {
   private final NavigableMap<Integer, Part> parts = new TreeMap<>();
   private final Selection selection;
   private final Expiry expiry;
+  private final TimeRange times;
   private boolean cutsColumns;
   private boolean trustsCounts;
 
@@ -44,6 +47,7 @@ public final class ReadPlan {
     this.selection = selection;
     this.expiry = expiry;
     Schema schema = expiry.schema();
+    times = selection.timesIn(schema);
     selection.requiredFamilies().forEach(schema::named);
     if (selection.families().isEmpty() && selection.columns().isEmpty()) {
       schema.families().forEach(family -> parts.put(family.id(), part(family, null)));
@@ -97,7 +101,7 @@ public final class ReadPlan {
   }
 
   private Part part(FamilySpec family, @Nullable NavigableSet<byte[]> qualifiers) {
-    long lowest = Math.max(selection.fromMicros(), family.oldestKept(expiry.now()));
+    long lowest = Math.max(times.first(), family.oldestKept(expiry.now()));
     return new Part(family, qualifiers, lowest);
   }
 
@@ -127,7 +131,7 @@ public final class ReadPlan {
     for (int family : parts.keySet()) {
       families |= CellBounds.bitOf(family);
     }
-    var demand = new CellDemand(families, selection.fromMicros());
+    var demand = new CellDemand(families, times.first());
     sources.forEach(it -> it.narrowTo(demand));
   }
 
@@ -143,11 +147,21 @@ public final class ReadPlan {
   /** Whether a put is too old to be returned, and so the rest of its column too. */
   boolean isTooOld(Part part, long timestamp) {
     return timestamp < part.lowestTimestamp()
-        && (timestamp < selection.fromMicros() || expiry.hidesByTime(part.family(), timestamp));
+        && (timestamp < times.first() || expiry.hidesByTime(part.family(), timestamp));
   }
 
   boolean isTooNew(long timestamp) {
-    return selection.untilMicros() != 0 && timestamp >= selection.untilMicros();
+    return timestamp > times.last();
+  }
+
+  /** In the unit that the read has asked for. */
+  long timestampOf(StoredCell put) {
+    return expiry.schema().unit().convert(put.timestamp(), selection.unit());
+  }
+
+  /** Null if every row may be returned. */
+  @Nullable RowTests tests(FilterWork work) {
+    return selection.tests().isEmpty() ? null : new RowTests(selection, expiry, work);
   }
 
   CellFilters filters() {

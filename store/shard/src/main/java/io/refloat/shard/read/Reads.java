@@ -10,19 +10,27 @@ import io.refloat.shard.model.Page;
 import io.refloat.shard.model.ResultRow;
 import io.refloat.shard.model.ScanSpec;
 import java.util.List;
+import java.util.function.Supplier;
 
-/** Gets and scans over the cursors of a shard's sources. */
+/** Gets and scans over a shard's sources, each of whose supplies is a fresh set of cursors. */
 public final class Reads {
   private Reads() {}
 
   /** The row of {@code beforeRow}, with no cells if there is none. */
   public static ResultRow row(
-      List<CellCursor> sources,
+      Supplier<List<CellCursor>> cursors,
       StoredCell beforeRow,
       ReadPlan plan,
       long maxBytes,
       ReadScope scope) {
-    var matcher = new CellMatcher(plan.filters(), new FilterWork(scope));
+    var work = new FilterWork(scope);
+    var matcher = new CellMatcher(plan.filters(), work);
+    RowTests tests = plan.tests(work);
+    if (tests != null
+        && !tests.pass(new MergedCursor(cursors.get(), beforeRow), beforeRow, scope)) {
+      return new ResultRow(beforeRow.copyRow(), List.of(), false);
+    }
+    List<CellCursor> sources = cursors.get();
     plan.narrow(sources);
     var cursor = new MergedCursor(sources, beforeRow);
     ResultRow row = new RowReader(cursor, plan, matcher, beforeRow, maxBytes, scope).read();
@@ -39,14 +47,14 @@ public final class Reads {
    *     found nothing
    */
   public static Page page(
-      List<CellCursor> sources,
+      Supplier<List<CellCursor>> cursors,
       Sequence visible,
       KeyRange shard,
       ScanSpec scan,
       ReadPlan plan,
       long maxMoves,
       ReadScope scope) {
-    return new PageReader(sources, scan.range().intersect(shard), scan, plan, scope)
+    return new PageReader(cursors, scan.range().intersect(shard), scan, plan, scope)
         .read(visible, maxMoves);
   }
 }

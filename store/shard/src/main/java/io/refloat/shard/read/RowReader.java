@@ -3,6 +3,7 @@ package io.refloat.shard.read;
 import static java.util.Objects.requireNonNull;
 
 import io.refloat.shard.cells.CellType;
+import io.refloat.shard.cells.Deletions;
 import io.refloat.shard.cells.MergedCursor;
 import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.cells.StoredCell;
@@ -147,7 +148,7 @@ final class RowReader {
   }
 
   ResultRow read() {
-    Sequence deleted = passTombstones(CellType.DELETE_ROW, Sequence.FIRST);
+    Deletions deleted = passTombstones(CellType.DELETE_ROW, Deletions.NONE);
     ReadPlan.Part part = plan.partFrom(resumeAt.family());
     while (part != null && !isDone()) {
       int family = part.family().id();
@@ -174,7 +175,7 @@ final class RowReader {
     return bytes + row.rowTo() - row.rowFrom();
   }
 
-  private void readFamily(ReadPlan.Part part, Sequence deleted) {
+  private void readFamily(ReadPlan.Part part, Deletions deleted) {
     int family = part.family().id();
     if (resumeAt.family() == family) {
       cursor.seek(resumeAt);
@@ -236,8 +237,8 @@ final class RowReader {
    * the column.
    */
   private boolean readVersions(
-      ReadPlan.Part part, VersionFilter versions, Column column, Sequence familyDeleted) {
-    Sequence deleted = passTombstones(CellType.DELETE_COLUMN, familyDeleted);
+      ReadPlan.Part part, VersionFilter versions, Column column, Deletions familyDeleted) {
+    Deletions deleted = passTombstones(CellType.DELETE_COLUMN, familyDeleted);
     int family = part.family().id();
     RowPosition earlier = cutIn(family, column);
     boolean returned = earlier != null && !earlier.versions().noneReturned();
@@ -265,11 +266,11 @@ final class RowReader {
       } else {
         workBefore = work();
       }
-      Sequence sequence = cell.sequence();
-      changed |= asOf.isBefore(sequence);
-      if (sequence.isBefore(deleted)) {
+      changed |= asOf.isBefore(cell.sequence());
+      Deletions.Span hidden = deleted.hiding(cell);
+      if (hidden != null) {
         deadCells++;
-        cursor.nextAfterHidden(deleted, cell.afterScopeOf(CellType.DELETE_COLUMN));
+        cursor.nextAfterHidden(hidden);
         continue;
       }
       if (plan.expiry().hidesByHorizon(cell) || !versions.isVisible(cell)) {
@@ -355,7 +356,7 @@ final class RowReader {
     add(
         new ResultCell(
             column,
-            put.timestamp(),
+            plan.timestampOf(put),
             plan.omitsValues() ? NO_VALUE : put.copyValue(),
             plan.tellsPicked() && put.isPicked()));
   }
@@ -365,19 +366,19 @@ final class RowReader {
     movesNoted = cursor.moves();
   }
 
-  /** Passes any tombstones of a kind here, and returns the latest of them and {@code deleted}. */
-  private Sequence passTombstones(CellType kind, Sequence deleted) {
+  /** Passes any tombstones of a kind here, and returns what they and the wider ones hide. */
+  private Deletions passTombstones(CellType kind, Deletions wider) {
     StoredCell cell = cursor.current();
     if (cell == null || cell.kind() != kind || !cell.hasRowOf(row)) {
-      return deleted;
+      return wider;
     }
+    changed |= asOf.isBefore(cell.sequence());
+    return wider.pass(cursor, cell, this::noteTombstone);
+  }
+
+  private void noteTombstone() {
     deadCells++;
-    Sequence latest = cell.sequence().max(deleted);
-    changed |= asOf.isBefore(latest);
-    StoredCell endOfScope = cell.afterScopeOf(kind);
-    cursor.seek(cell.afterAllOf(kind));
-    cursor.skipHiddenBy(latest, endOfScope);
-    return latest;
+    noteMoves();
   }
 
   /** Twice its bytes: once as it is copied here, and once more in the encoded reply. */

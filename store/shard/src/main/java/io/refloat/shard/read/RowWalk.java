@@ -27,6 +27,9 @@ sealed interface RowWalk {
   /** Has the next move also pass the rows after the present one that {@code keys} rules out. */
   void seekWanted(KeyMatcher keys);
 
+  /** In place of {@link #nextRow}: moves on to a row that another walk has found. */
+  void skipTo(StoredCell beforeRow);
+
   /** At the start of that row. */
   MergedCursor cursor();
 
@@ -76,6 +79,11 @@ sealed interface RowWalk {
     }
 
     @Override
+    public void skipTo(StoredCell beforeRow) {
+      cursor.seek(beforeRow);
+    }
+
+    @Override
     public MergedCursor cursor() {
       return cursor;
     }
@@ -111,7 +119,7 @@ sealed interface RowWalk {
       this.scope = scope;
       row = StoredCell.atEndOf(range);
       lastRow = range.end();
-      inRow = List.of();
+      inRow = new ArrayList<>();
       cursor = new MergedCursor(inRow, row);
       sources.forEach(this::rewind);
     }
@@ -141,10 +149,22 @@ sealed interface RowWalk {
         byNextRow.clear();
         return;
       }
+      endBefore(end);
+    }
+
+    private void endBefore(byte[] end) {
       Map<byte[], List<CellCursor>> passed = byNextRow.tailMap(end);
       passed.values().forEach(inRow::addAll);
       passed.clear();
       row = StoredCell.beforeRow(end);
+    }
+
+    @Override
+    public void skipTo(StoredCell beforeRow) {
+      endBefore(Arrays.copyOf(beforeRow.copyRow(), beforeRow.rowTo() - beforeRow.rowFrom() + 1));
+      if (nextRow() == null) { // the other walk had a key that is no row's
+        cursor = new MergedCursor(List.of(), row);
+      }
     }
 
     private void rewind(CellCursor source) {

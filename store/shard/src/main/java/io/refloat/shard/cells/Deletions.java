@@ -1,0 +1,114 @@
+package io.refloat.shard.cells;
+
+import io.refloat.shard.model.TimeRange;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the tombstones of one row, family or column hide, together with those of the scopes around
+ * it. Reads and rewrites both ask this. A tombstone with no value hides every earlier put in its
+ * scope, and any other only those in its {@link TimeRanges}.
+ */
+public final class Deletions {
+  /** Those outside any row, to which no tombstone may be added. */
+  public static final Deletions NONE = new Deletions(null, new Span(TimeRange.ALL, Sequence.FIRST));
+
+  /** The puts with these timestamps that are earlier than {@code tombstone}. */
+  public record Span(TimeRange times, Sequence tombstone) {}
+
+  /** The nearest scope around this one that has spans. */
+  private final @Nullable Deletions wider;
+
+  /** The latest of this scope or a wider one that holds for all timestamps. */
+  private Span whole;
+
+  /** By their first timestamps. They are later than {@link #whole}, and do not overlap. */
+  private @Nullable NavigableMap<Long, Span> spans;
+
+  private Deletions(@Nullable Deletions wider, Span whole) {
+    this.wider = wider;
+    this.whole = whole;
+  }
+
+  /** Those of a scope inside this one, whose own tombstones are yet to be added. */
+  public Deletions narrower() {
+    return new Deletions(spans == null ? wider : this, whole);
+  }
+
+  /**
+   * Moves a cursor past the tombstones of the scope at whose first it stands, and returns those of
+   * that scope.
+   */
+  public Deletions pass(MergedCursor cursor, StoredCell first, Runnable onEach) {
+    Deletions scope = narrower();
+    StoredCell afterTombstones = first.afterAllOf(first.kind());
+    StoredCell endOfScope = first.afterScopeOf(first.kind());
+    StoredCell cell = first;
+    do {
+      onEach.run();
+      scope.add(cell);
+      if (scope.whole.tombstone().isBefore(cell.sequence())) {
+        cursor.next();
+      } else {
+        cursor.seek(afterTombstones);
+        cursor.skipHiddenBy(scope.whole.tombstone(), endOfScope);
+      }
+    } while ((cell = cursor.current()) != null && cell.compareTo(afterTombstones) < 0);
+    return scope;
+  }
+
+  /**
+   * Takes a tombstone of this scope. They must come in their stored order, the latest first.
+   *
+   * @return false if later ones are known to hide all that it does
+   */
+  public boolean add(StoredCell tombstone) {
+    Sequence sequence = tombstone.sequence();
+    if (!whole.tombstone().isBefore(sequence)) {
+      return false;
+    }
+    if (tombstone.valueBytes() == 0) {
+      whole = new Span(TimeRange.ALL, sequence);
+      return true;
+    }
+    boolean hidesMore = false;
+    for (TimeRange times : TimeRanges.decode(tombstone.copyValue())) {
+      hidesMore |= fillGaps(times, sequence);
+    }
+    return hidesMore;
+  }
+
+  private boolean fillGaps(TimeRange times, Sequence sequence) {
+    spans = spans == null ? new TreeMap<>() : spans;
+    int before = spans.size();
+    for (long last = times.last(); last >= times.first(); ) {
+      Map.Entry<Long, Span> below = spans.floorEntry(last);
+      long taken = below == null ? -1 : below.getValue().times().last();
+      if (taken < last) {
+        long first = Math.max(taken + 1, times.first());
+        spans.put(first, new Span(new TimeRange(first, last), sequence));
+      }
+      last = below == null ? -1 : below.getKey() - 1;
+    }
+    return spans.size() > before;
+  }
+
+  /** A span that hides the put, or null if none does. */
+  public @Nullable Span hiding(StoredCell put) {
+    if (put.sequence().isBefore(whole.tombstone())) {
+      return whole;
+    }
+    for (Deletions scope = this; scope != null; scope = scope.wider) {
+      Map.Entry<Long, Span> around =
+          scope.spans == null ? null : scope.spans.floorEntry(put.timestamp());
+      if (around != null
+          && around.getValue().times().contains(put.timestamp())
+          && put.sequence().isBefore(around.getValue().tombstone())) {
+        return around.getValue();
+      }
+    }
+    return null;
+  }
+}
