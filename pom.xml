@@ -29,7 +29,7 @@
     <module>store/procedure</module>
     <module>store/shard</module>
     <module>store/backup</module>
-    <module>files/s3</module>
+    <module>store/s3</module>
     <module>clients/client</module>
     <module>store/coordinator</module>
     <module>store/server</module>

@@ -28,7 +28,7 @@ gather_release() {
   cp -R "$build"/lib "$root/LICENSE" "$into"
   mv "$into"/lib/refloat-shim-*.jar "$into/lib/drill"
   cp "$root/scripts/released-refloat" "$into/bin/refloat"
-  cp "$root"/scripts/{Export.java,jdk.sh,launch.sh,jvm.options} "$into/scripts"
+  cp "$root"/scripts/{jdk.sh,launch.sh,jvm.options} "$into/scripts"
   cp -R "$root"/{README.md,CHANGELOG.md,deploy,docs,examples,journal} "$into"
   unlink_sources "$into"
   git -C "$root" describe --always --dirty --abbrev=12 >"$into/COMMIT" 2>/dev/null || echo unknown >"$into/COMMIT"

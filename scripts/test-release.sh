@@ -62,7 +62,7 @@ tar -xf "${archive%.tar.gz}-s3.tar" -C "$home" --strip-components 1
 mkdir "$scratch/s3"
 echo '<configuration><root level="off"/></configuration>' >"$scratch/quiet.xml"
 coproc s3_server {
-  cd "$root/files/s3"
+  cd "$root/store/s3"
   exec "$JAVA_HOME/bin/java" -Dlogback.configurationFile="$scratch/quiet.xml" \
     -cp "$home/lib/*:$home/lib-s3/*" src/test/java/io/refloat/s3/S3Server.java "$scratch/s3"
 }

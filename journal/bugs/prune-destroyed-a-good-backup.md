@@ -1,6 +1,6 @@
 # A prune, a deletion or a late coordinator destroyed a good backup
 
-Id: BK6, BK7, BK12, PC7. Status: fixed in part.
+Id: BK6, BK7, BK12, PC7. Status: fixed.
 
 Found by: an independent test of backups at `67bf8071`, and one of procedures (PC7).
 
@@ -43,3 +43,30 @@ The cost is that [OT10](index-and-folders-disagreed.md) now applies to those too
 Until then, a backup without its two records is byte for byte what an older build's deletion leaves, so PC7 stays open for such places.
 
 **Tests.** `ExclusiveNamingTest` and `RepositoryContract.soDoesOneFromBeforeVersion9OnceANewerOneIsMadeThere` were seen to fail without the fixes. `norDoesItOnAServerThatIgnoresTheConditionOfAWrite` and `andEvenBeforeThat` are expected failures.
+
+## Closing both
+
+Both had stayed open because the cure refuses something that used to be accepted. The rule is now that a refusal beats a loss.
+
+**BK6.** A backup tries the condition out as it begins, and a place that takes a second write is refused. A server that answers 501 is no longer sent the same object without the condition.
+
+| option | verdict |
+|---|---|
+| Store a probe object twice, whole and in parts, and delete it | It needs the permission to delete, which a locked bucket lacks, and leaves a probe behind after a crash |
+| Write the header twice | On the very server that we look for, that damages the header |
+| **Write one byte over the backup's own entry in the index, and look at its size** | Chosen. Nobody reads an entry, and the rollback deletes it. It costs two requests |
+| Probe multipart uploads too | Not needed once a manifest always goes in one request. It is in memory anyway, and has at most 1 GiB of the 5 GB that S3 allows. `Upload.commitIfAbsent` became `ObjectStore.putIfAbsent` |
+
+Entries and the mark are written without the condition, so the backups on such a server can still be adopted and deleted.
+
+**PC7.** A prune deletes nothing unless the place has the mark `index/~complete`, which `backup adopt` writes after entering every backup. Backups no longer index their elders as they begin:
+that could not vouch for one whose records were mislaid just then.
+
+The plain form of this, in which only an empty place marks itself, would have stopped `delete` from freeing space in every place of release 0.1, though those are wholly indexed.
+But a backup shares files only with its own cluster's, and a cluster's version only rises. So a backup without an entry needs only files from before version 9.
+A place in which every file's writer has a header of version 9 or later therefore marks itself, and an empty place is just one case of that.
+The mark lies among the entries and sorts last, so a place whose index is away, or has yet to be copied, has no mark either.
+
+What no rule can see is a cluster below version 9 that uses a place after its adoption, and whose backup then loses both records before any prune has noticed it. One that is seen stops prunes until the next adoption.
+
+**Tests.** `RepositoryContract.noBackupBeginsOnAServerThatIgnoresTheConditionOfAWrite` replaces the expected failure of BK6, whose manifest can no longer be reached. `andEvenBeforeThat` was the expected failure of PC7.

@@ -1,6 +1,6 @@
 # The room on three file nodes was overrated by half
 
-Id: OT7, UN2, UN3. Status: fixed in part.
+Id: OT7, UN2, UN3. Status: fixed.
 
 Found by: an independent test of the operator's tools at `3267f43f`, which tried to break the fixes of backups and commands on real processes.
 
@@ -30,9 +30,17 @@ The estimate also ignored racks. With three roomy nodes in one rack it gave 956 
 
 An independent test of that bound noticed that a node without a zone counted as a second roomy zone. In `RoomInRacksTest.norDoesANodeWithoutAZoneMakeASecondRoomyZone`, which was seen to fail, it raised the estimate from 28 to 416 MiB. Such nodes are now taken to stand in the roomiest zone. The cost is that a restore which would fit only with their help is refused until they have a zone.
 
-## What is left
+## Two racks, and the undo
 
-Once only two racks have room, either may get a file's third copy, and the estimate supposes that the roomier does. To suppose the other would refuse restores that fit. The second case of `RoomInRacksTest` is the expected failure. No restore was run on such disks.
+Once only two racks have room, either may get a file's third copy. The estimate supposed that the roomier does, so as to refuse no restore that fits. It now supposes the other, which halves it in the worst case.
+With three nodes or fewer the racks are left out, since each node takes one copy. The plain change would have halved that estimate too, which is exact.
+
+No estimate is the cure, though. A restore is admitted until disks would be *full*, while undo gives way as soon as they are *short*, and other writers take room meanwhile. So a restore that fitted could delete an undo too.
+Now, whenever an undo is due for lack of room, the running restores are rolled back instead, and undos are spared until 30 s after the last one ran, so that the freed room shows (`RunningRestores`).
+Having servers stop copying on short disks was the smaller change, but would refuse restores where there is no undo to lose, and the undo's 5 s of patience end before the copies are swept.
+
+A restore that has completed is a table like any other, to which undo gives way as the manual says.
+`BackupLimitsTest.aRestoreThatLeavesDisksShortGivesWayBeforeAnotherTablesUndo` failed without the rule, and the last case of `RoomInRacksTest` was an expected failure.
 
 ## Tests
 

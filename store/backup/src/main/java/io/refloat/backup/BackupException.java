@@ -9,6 +9,10 @@ import java.nio.file.FileSystemException;
  * A backup is missing, unfinished or damaged, or something else is wrong that no retry can mend.
  */
 public final class BackupException extends RuntimeException {
+  public static final String NO_CONDITIONAL_WRITES =
+      "that place does not keep an object from being overwritten (If-None-Match), so a late"
+          + " coordinator could ruin a backup there; upgrade its server, or use a folder";
+
   public BackupException(String message) {
     super(message);
   }

@@ -50,6 +50,11 @@ public record BackupId(String name, String attempt) {
     return FILE.matcher(key).lookingAt();
   }
 
+  /** The attempt that wrote a file or its draft. */
+  static String writerOf(String fileKey) {
+    return fileKey.substring(FILES.length(), fileKey.indexOf('/', FILES.length()));
+  }
+
   String headerKey() {
     return folder() + attempt + ".header";
   }

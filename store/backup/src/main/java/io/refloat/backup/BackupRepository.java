@@ -45,10 +45,12 @@ public final class BackupRepository implements Closeable {
 
   private final ObjectStore store;
   private final CheckedObjects objects;
+  private final BackupIndex index;
 
   public BackupRepository(ObjectStore store) {
     this.store = store;
     objects = new CheckedObjects(store);
+    index = new BackupIndex(objects);
   }
 
   /** Oldest first. */
@@ -117,10 +119,9 @@ public final class BackupRepository implements Closeable {
     store.prepare();
     clearLeftovers();
     requireNoRival(id, attemptsAt(id.name()));
+    markIfPlainlyIndexed();
     objects.writeMessage(id.headerKey(), header);
-
-    index(id);
-    indexOlderBackups();
+    index.enter(id);
     List<BackupId> listed = attemptsAt(id.name());
     requireNoRival(id, listed);
     if (!listed.contains(id)) {
@@ -166,6 +167,7 @@ public final class BackupRepository implements Closeable {
     if (attempts.isEmpty()) {
       throw unknown(name);
     }
+    markIfPlainlyIndexed(); // while these headers can still show it
     for (BackupId id : attempts) {
       discard(id);
     }
@@ -193,10 +195,31 @@ public final class BackupRepository implements Closeable {
     do {
       requireStillThere(unused);
     } while (spareFilesOfFurtherBackups(counted, unused));
+    if (!unused.isEmpty()) {
+      requireWhollyIndexed(counted);
+    }
     for (String key : unused) {
       store.delete(key);
     }
     return unused.size();
+  }
+
+  /**
+   * Enters every backup in the index, and takes the caller's word that none is mislaid just now.
+   * Returns how many there are.
+   */
+  public int adopt() throws IOException {
+    List<BackupId> all = attemptsAmong(records());
+    for (BackupId id : all) {
+      if (!index.has(id)) {
+        index.add(id);
+        if (!isFinished(id) && store.size(id.headerKey()).isEmpty()) {
+          store.delete(id.indexKey()); // its deletion may have ended before the entry came
+        }
+      }
+    }
+    index.mark();
+    return all.size();
   }
 
   @Override
@@ -230,20 +253,38 @@ public final class BackupRepository implements Closeable {
     }
   }
 
-  private void index(BackupId id) throws IOException {
-    objects.writeMessage(id.indexKey(), BackupHeader.getDefaultInstance());
+  private void markIfPlainlyIndexed() throws IOException {
+    if (!index.isMarked() && isPlainlyIndexed()) {
+      index.mark();
+    }
   }
 
-  /** One from before version 9 then keeps its files too while its other records are mislaid. */
-  private void indexOlderBackups() throws IOException {
-    Set<String> keys = records();
-    for (BackupId id : attemptsAmong(keys)) {
-      if (keys.contains(id.manifestKey()) && !keys.contains(id.indexKey())) {
-        index(id);
-        if (!isFinished(id)) {
-          store.delete(id.indexKey()); // its deletion may have ended before the entry came
-        }
+  /**
+   * Whether the place itself shows that no backup without an entry can need any of its files. Such
+   * a backup has only files that were written before the index existed.
+   */
+  private boolean isPlainlyIndexed() throws IOException {
+    Set<String> files = stored(BackupId::isFileOrDraft);
+    var writers = new HashSet<String>();
+    for (Entry backup : list()) {
+      if (backup.header().getClusterVersion() < BackupIndex.SINCE_VERSION) {
+        return false;
       }
+      writers.add(backup.id().attempt());
+    }
+    return files.stream().map(BackupId::writerOf).allMatch(writers::contains);
+  }
+
+  private void requireWhollyIndexed(Set<BackupId> listed) throws IOException {
+    boolean isIndexed = index.isMarked() || isPlainlyIndexed();
+    for (BackupId id : listed) {
+      isIndexed &= index.has(id) || !isFinished(id); // an old cluster may have come since the mark
+    }
+    if (!isIndexed) {
+      throw new BackupException(
+          "no file can be deleted, since that place may have backups that are not in its index:"
+              + " see that 'refloat backup list' shows all that you need, run 'refloat backup adopt'"
+              + " once, and prune again");
     }
   }
 

@@ -1,6 +1,7 @@
 package io.refloat.backup;
 
 import com.google.common.io.ByteStreams;
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
@@ -26,15 +27,7 @@ record CheckedObjects(ObjectStore store) {
     void writeTo(Sink sink) throws IOException;
   }
 
-  private interface Commit {
-    void of(ObjectStore.Upload upload) throws IOException;
-  }
-
   void write(String key, Source source) throws IOException {
-    write(key, source, ObjectStore.Upload::commit);
-  }
-
-  private void write(String key, Source source, Commit commit) throws IOException {
     var checksum = new ObjectChecksum(key);
     try (ObjectStore.Upload upload = store.create(key)) {
       source.writeTo(
@@ -43,7 +36,7 @@ record CheckedObjects(ObjectStore store) {
             upload.write(bytes, from, length);
           });
       upload.write(checksum.finish(), 0, CHECKSUM_BYTES);
-      commit.of(upload);
+      upload.commit();
     }
   }
 
@@ -51,7 +44,9 @@ record CheckedObjects(ObjectStore store) {
   void writeMessage(String key, MessageLite message) throws IOException {
     if (store.size(key).isEmpty()) {
       byte[] bytes = message.toByteArray();
-      write(key, sink -> sink.accept(bytes, 0, bytes.length), ObjectStore.Upload::commitIfAbsent);
+      var checksum = new ObjectChecksum(key);
+      checksum.add(bytes, 0, bytes.length);
+      store.putIfAbsent(key, Bytes.concat(bytes, checksum.finish()));
     }
   }
 

@@ -32,6 +32,18 @@ record FolderStore(Path root) implements ObjectStore {
 
   @Override
   public Upload create(String key) throws IOException {
+    return draftOf(key);
+  }
+
+  @Override
+  public void putIfAbsent(String key, byte[] contents) throws IOException {
+    try (Draft draft = draftOf(key)) {
+      draft.write(contents, 0, contents.length);
+      draft.commitIfAbsent();
+    }
+  }
+
+  private Draft draftOf(String key) throws IOException {
     Path target = root.resolve(key);
     createFolder(folderOf(target));
     Path draft = ExclusiveNaming.newDraftFor(target);
@@ -135,8 +147,7 @@ record FolderStore(Path root) implements ObjectStore {
       syncFolders();
     }
 
-    @Override
-    public void commitIfAbsent() throws IOException {
+    void commitIfAbsent() throws IOException {
       channel.force(true);
       new ExclusiveNaming().nameIfAbsent(draft, target);
       syncFolders();

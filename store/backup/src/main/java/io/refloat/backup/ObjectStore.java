@@ -18,6 +18,12 @@ public interface ObjectStore extends Closeable {
   /** Begins an object, which nobody sees until it is committed. */
   Upload create(String key) throws IOException;
 
+  /**
+   * Stores a whole object, unless there is one with that key. Some servers ignore that condition,
+   * so {@link BackupIndex#enter} tries it out.
+   */
+  void putIfAbsent(String key, byte[] contents) throws IOException;
+
   /** Fails with a {@link NoSuchFileException} only if it is certain that the object is missing. */
   InputStream open(String key) throws IOException;
 
@@ -41,8 +47,5 @@ public interface ObjectStore extends Closeable {
 
     /** Makes it durable and visible, whole, in place of any with the same key. */
     void commit() throws IOException;
-
-    /** The same, but one with that key stays, if the place has a way to see to that. */
-    void commitIfAbsent() throws IOException;
   }
 }

@@ -14,8 +14,18 @@ class ForwardingStore implements ObjectStore {
   }
 
   @Override
+  public void prepare() throws IOException {
+    store.prepare();
+  }
+
+  @Override
   public Upload create(String key) throws IOException {
     return store.create(key);
+  }
+
+  @Override
+  public void putIfAbsent(String key, byte[] contents) throws IOException {
+    store.putIfAbsent(key, contents);
   }
 
   @Override

@@ -322,56 +322,45 @@ public abstract class RepositoryContract {
   @Test
   public final void aManifestThatWasHeldUpDoesNotReplaceTheOneThatCompletedTheBackup()
       throws IOException {
-    holdUpAManifest(UnaryOperator.identity());
-  }
 
-  @Test
-  @KnownBug(id = "BK6", failsWith = "is missing, so the backup is damaged")
-  public final void norDoesItOnAServerThatIgnoresTheConditionOfAWrite() throws IOException {
-    holdUpAManifest(Unconditional::new);
-  }
-
-  private record Unconditional(ObjectStore.Upload upload) implements ObjectStore.Upload {
-    @Override
-    public void write(byte[] bytes, int from, int length) throws IOException {
-      upload.write(bytes, from, length);
-    }
-
-    @Override
-    public void commit() throws IOException {
-      upload.commit();
-    }
-
-    @Override
-    public void commitIfAbsent() throws IOException {
-      upload.commit();
-    }
-
-    @Override
-    public void close() throws IOException {
-      upload.close();
-    }
-  }
-
-  private void holdUpAManifest(UnaryOperator<ObjectStore.Upload> asThePlaceTakesIt)
-      throws IOException {
     BackupFile shared = fileOf(backUp("monday", stored("sorted/1/1", 100)), 0);
     BackupId id = begin("tuesday");
     BackupManifest late = copy(id, shared);
     var heldUp =
         new ForwardingStore(repository.objects().store()) {
           @Override
-          public Upload create(String key) throws IOException {
+          public void putIfAbsent(String key, byte[] contents) throws IOException {
             repository.delete("monday");
             repository.finish(id, copy(id, shared.toBuilder().clearKey().build()));
             assertThat(repository.prune()).isEqualTo(1);
-            return asThePlaceTakesIt.apply(super.create(key));
+            super.putIfAbsent(key, contents);
           }
         };
 
     new BackupRepository(heldUp).finish(id, late);
 
     assertThat(repository.verify(id, _ -> {})).isEmpty();
+  }
+
+  @Test
+  public final void noBackupBeginsOnAServerThatIgnoresTheConditionOfAWrite() {
+    var careless =
+        new ForwardingStore(repository.objects().store()) {
+          @Override
+          public void putIfAbsent(String key, byte[] contents) throws IOException {
+            try (Upload upload = create(key)) {
+              upload.write(contents, 0, contents.length);
+              upload.commit();
+            }
+          }
+        };
+    var id = new BackupId("monday", "f".repeat(32));
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThatThrownBy(() -> new BackupRepository(careless).begin(id, HEADER))
+          .isInstanceOf(BackupException.class)
+          .hasMessageContaining("If-None-Match");
+    }
   }
 
   @ParameterizedTest
@@ -386,6 +375,10 @@ public abstract class RepositoryContract {
     assertThat(repository.list()).extracting(Entry::state).containsExactly(State.DAMAGED);
 
     repository.delete("monday");
+    if (madeAt < BackupIndex.SINCE_VERSION) {
+      assertThatThrownBy(repository::prune).hasMessageContaining("backup adopt");
+      repository.adopt();
+    }
     assertThat(repository.prune()).isEqualTo(1);
   }
 
@@ -402,23 +395,57 @@ public abstract class RepositoryContract {
   }
 
   @Test
-  public final void soDoesOneFromBeforeVersion9OnceANewerOneIsMadeThere() throws IOException {
+  public final void soDoesOneFromBeforeVersion9OnceItsPlaceIsAdopted() throws IOException {
     version = 8;
     BackupId old = backUp("monday", stored("sorted/1/1", 100));
-    version = 9;
-    backUp("tuesday", stored("sorted/1/2", 100));
+    assertThat(repository.adopt()).isOne();
 
-    assertKeepsItsFileWithoutHeaderAndManifest(old);
+    assertKeepsItsFileWithoutHeaderAndManifest(old, "'monday'");
   }
 
   @Test
-  @KnownBug(id = "PC7", failsWith = "[the files after a prune]")
   public final void andEvenBeforeThat() throws IOException {
     version = 8;
-    assertKeepsItsFileWithoutHeaderAndManifest(backUp("monday", stored("sorted/1/1", 100)));
+    BackupId old = backUp("monday", stored("sorted/1/1", 100));
+
+    assertKeepsItsFileWithoutHeaderAndManifest(old, "backup adopt");
   }
 
-  private void assertKeepsItsFileWithoutHeaderAndManifest(BackupId id) throws IOException {
+  @Test
+  public final void aNewerBackupDoesNotVouchForOneThatIsMislaid() throws IOException {
+    version = 8;
+    BackupId old = backUp("monday", stored("sorted/1/1", 100));
+    assertKeepsItsFileWithoutHeaderAndManifest(old, "backup adopt");
+    version = HEADER.getClusterVersion();
+    backUp("tuesday", stored("sorted/1/2", 100));
+    repository.delete("tuesday");
+
+    assertThatThrownBy(repository::prune).hasMessageContaining("backup adopt");
+  }
+
+  @Test
+  public final void aPlaceThatOnlyIndexedBackupsHaveUsedNeedsNoAdoption() throws IOException {
+    backUp("monday", stored("sorted/1/1", 100));
+    repository.objects().store().delete(BackupIndex.MARK); // as release 0.1 leaves it
+
+    repository.delete("monday");
+
+    assertThat(repository.prune()).isOne();
+  }
+
+  @Test
+  public final void anOldClustersBackupInAMarkedPlaceStopsPrunes() throws IOException {
+    backUp("monday", stored("sorted/1/1", 100));
+    repository.objects().store().delete(backUp("old", stored("sorted/1/2", 100)).indexKey());
+    repository.delete("monday");
+
+    assertThatThrownBy(repository::prune).hasMessageContaining("backup adopt");
+    repository.adopt();
+    assertThat(repository.prune()).isOne();
+  }
+
+  private void assertKeepsItsFileWithoutHeaderAndManifest(BackupId id, String why)
+      throws IOException {
     String file = fileOf(id, 0).getKey();
     repository.objects().store().delete(id.headerKey());
     repository.objects().store().delete(id.manifestKey());
@@ -426,7 +453,7 @@ public abstract class RepositoryContract {
     Throwable refusal = catchThrowable(repository::prune);
 
     assertThat(storedFiles()).as("the files after a prune").contains(file);
-    assertThat(refusal).hasMessageContaining(id.name());
+    assertThat(refusal).hasMessageContaining(why);
   }
 
   @Test
@@ -443,11 +470,10 @@ public abstract class RepositoryContract {
             return super.create(key);
           }
         };
-    var next = new BackupId("tuesday", "f".repeat(32));
 
-    new BackupRepository(heldUp).begin(next, HEADER);
+    new BackupRepository(heldUp).adopt();
 
-    assertThat(repository.list()).extracting(Entry::id).containsExactly(next);
+    assertThat(repository.list()).isEmpty();
   }
 
   @Test
@@ -487,14 +513,6 @@ public abstract class RepositoryContract {
   }
 
   @Test
-  public final void filesHaveTheFormOfTheVersionInTheHeader() throws IOException {
-    version = 6;
-    assertThat(fileOf(backUp("old", stored("sorted/1/1", 100)), 0).getKey()).doesNotEndWith(".crc");
-    version = 7;
-    assertThat(fileOf(backUp("new", stored("sorted/1/2", 100)), 0).getKey()).endsWith(".crc");
-  }
-
-  @Test
   public final void oneUnreadableBackupStopsNoOther() throws IOException {
     BackupId sound = backUp("monday", stored("sorted/1/1", 100));
     BackupId archived = backUp("old", stored("sorted/1/2", 100));
@@ -524,6 +542,10 @@ public abstract class RepositoryContract {
   private BackupId begin(String name) throws IOException {
     var id = new BackupId(name, "%032x".formatted(++attempts));
     repository.begin(id, HEADER.toBuilder().setClusterVersion(version).build());
+    if (version < BackupIndex.SINCE_VERSION) { // as a build of that time leaves the place
+      repository.objects().store().delete(id.indexKey());
+      repository.objects().store().delete(BackupIndex.MARK);
+    }
     return id;
   }
 

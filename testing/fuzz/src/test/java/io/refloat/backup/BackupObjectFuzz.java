@@ -74,13 +74,13 @@ public final class BackupObjectFuzz implements FuzzTarget {
         }
 
         @Override
-        public void commitIfAbsent() {
-          objects.putIfAbsent(key, out.toByteArray());
-        }
-
-        @Override
         public void close() {}
       };
+    }
+
+    @Override
+    public void putIfAbsent(String key, byte[] contents) {
+      objects.putIfAbsent(key, contents);
     }
 
     @Override

@@ -354,7 +354,7 @@ class PeerPathsTest {
     Address to = cut.contains(socket) ? nowhere : rejecting.contains(socket) ? NOBODY : socket;
     to = forwarded.getOrDefault(socket, to);
     var ofANode = new Metadata();
-    ofANode.put(Metadata.Key.of("refloat-versions", Metadata.ASCII_STRING_MARSHALLER), "5 5");
+    ofANode.put(Metadata.Key.of("refloat-versions", Metadata.ASCII_STRING_MARSHALLER), "10 10");
     return Grpc.newChannelBuilderForAddress(
             to.host(), to.port(), InsecureChannelCredentials.create())
         .intercept(MetadataUtils.newAttachHeadersInterceptor(ofANode))

@@ -7,7 +7,6 @@ import com.google.common.primitives.Longs;
 import io.refloat.protocol.files.CopiesGrpc;
 import io.refloat.protocol.files.RoomRequest;
 import java.util.Collection;
-import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -26,20 +25,21 @@ record RoomSurvey(NodeDirectory nodes) {
       zones.merge(nodes.topology().zoneOf(rack), rooms.get(i), Double::sum);
     }
     zones.remove(""); // nodes without a zone may stand in the roomiest
-    return Longs.min(roomOf(rooms), mostAcross(racks.values()), mostAcross(zones.values()));
+    return working.size() <= COPIES // each takes one copy, whatever its rack
+        ? roomOf(rooms)
+        : Longs.min(roomOf(rooms), mostAcross(racks.values()), mostAcross(zones.values()));
   }
 
   /**
-   * The most that fits in racks or zones with so much room each. Those other than the roomiest take
-   * two copies while two of them have room, and then at least one.
+   * What surely fits in racks or zones with so much room each. Those other than the roomiest may be
+   * sent two copies of each file, even if only one of them has room.
    */
   static long mostAcross(Collection<Double> rooms) {
     if (rooms.size() < MIN_COPIES) {
       return Long.MAX_VALUE;
     }
-    DoubleSummaryStatistics rest =
-        rooms.stream().mapToDouble(it -> it).sorted().limit(rooms.size() - 1L).summaryStatistics();
-    return (long) Math.max(rest.getMax(), rest.getSum() / (COPIES - 1));
+    double rest = rooms.stream().mapToDouble(it -> it).sorted().limit(rooms.size() - 1L).sum();
+    return (long) (rest / (COPIES - 1));
   }
 
   /** How many bytes of files fit on nodes with so much room each. */
@@ -60,7 +60,7 @@ record RoomSurvey(NodeDirectory nodes) {
     return rooms.stream().sorted().toList().get(Math.max(rooms.size() - MIN_COPIES, 0)).longValue();
   }
 
-  /** A node that does not say, as one of an older build, may have any room. */
+  /** A node that does not say may have any room. */
   private CompletableFuture<Double> ask(FileNodeInfo node) {
     var request = RoomRequest.newBuilder().setNode(node.name()).build();
     return nodes

@@ -16,7 +16,7 @@ class RoomSurveyTest {
   void filesFitUntilOnlyOneRackHasRoom() {
     double unknown = Double.POSITIVE_INFINITY;
     assertThat(RoomSurvey.mostAcross(List.of(100.0, unknown, 100.0, 100.0))).isEqualTo(150);
-    assertThat(RoomSurvey.mostAcross(List.of(0.0, 9000.0, 8000.0, 0.0))).isEqualTo(8000);
+    assertThat(RoomSurvey.mostAcross(List.of(0.0, 9000.0, 8000.0, 0.0))).isEqualTo(4000);
     assertThat(RoomSurvey.mostAcross(List.of(unknown, unknown, 1.0))).isEqualTo(Long.MAX_VALUE);
     assertThat(RoomSurvey.mostAcross(List.of(100.0))).isEqualTo(Long.MAX_VALUE);
   }

@@ -39,6 +39,7 @@ public final class UndoExpiry {
   private final Term term;
   private final ReportedLoads loads;
   private final DiskShortage shortage;
+  private final RunningRestores restores = new RunningRestores();
   private @Nullable Duration fullSince;
 
   public UndoExpiry(Term term, ReportedLoads loads) {
@@ -84,7 +85,8 @@ public final class UndoExpiry {
     fullSince = space.isFull() ? requireNonNullElse(fullSince, transaction.clock()) : null;
     giveUp(
         transaction,
-        shortage.cure(space, transaction.state(), transaction.clock()),
+        restores.goFirst(
+            transaction, shortage.cure(space, transaction.state(), transaction.clock())),
         space.isFull() ? "disks are full" : "disks are nearly full");
     recordRoom(transaction, space);
   }

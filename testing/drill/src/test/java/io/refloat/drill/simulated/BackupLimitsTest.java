@@ -298,6 +298,31 @@ class BackupLimitsTest {
         });
   }
 
+  @Test
+  void aRestoreThatLeavesDisksShortGivesWayBeforeAnotherTablesUndo() {
+    PlainCluster.run(
+        cluster -> {
+          Admin admin = fill(cluster, "t", 24, 120, 100_000);
+          admin.run(backUp());
+          fill(cluster, "dropped", 1, 60, 100_000);
+          long drop = admin.run(OperationRequest.dropTable("dropped")).getId();
+          cluster.sleep(Duration.ofSeconds(30));
+          cluster.storage.setCapacity(100 << 20);
+          cluster.storage.leaveFree(52 << 20); // disks are short below 50
+
+          long restore = admin.submit(restore().withCopyRate(64 << 10));
+          Operation ended = admin.await(restore);
+          cluster.sleep(Duration.ofMinutes(2));
+
+          assertThat(admin.undoOf(drop)).as("the undo").isPresent();
+          assertThat(ended.toString()).contains("ROLLED_BACK", "undo snapshots");
+          assertThat(cluster.storage.space().isShort()).isFalse();
+
+          cluster.storage.leaveFree(45 << 20);
+          cluster.await("it gives way to other data", () -> admin.undoOf(drop).isEmpty());
+        });
+  }
+
   private static Admin fill(PlainCluster cluster, String name, int shards, int rows, int bytes) {
     Table table = cluster.create(name, shards);
     var random = new Random(1);

@@ -33,7 +33,8 @@ import picocli.CommandLine.Parameters;
       BackupCommand.Verify.class,
       BackupCommand.Restore.class,
       BackupCommand.Delete.class,
-      BackupCommand.Prune.class
+      BackupCommand.Prune.class,
+      BackupCommand.Adopt.class
     })
 public final class BackupCommand {
   private static final String WHERE =
@@ -241,6 +242,21 @@ public final class BackupCommand {
       } catch (BackupException e) {
         output().note("The backup is deleted, but " + e.getMessage() + ".");
       }
+    }
+  }
+
+  @Command(
+      name = "adopt",
+      description = {
+        "Let files be pruned in a place that earlier releases have used.",
+        "First see that 'backup list' shows every backup that you need."
+      },
+      footer = "refloat backup adopt --from /mnt/backups")
+  static final class Adopt extends Direct {
+    @Override
+    void run(BackupRepository repository) throws IOException {
+      int backups = repository.adopt();
+      output().result(Map.of("backups", backups), () -> "Backups in the index: " + backups);
     }
   }
 

@@ -16,7 +16,6 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -57,23 +56,6 @@ class ExportProcessTest {
 
     await().atMost(PATIENCE).until(() -> !succeed("op list --live").contains("export-"));
     assertThat(succeed("table list")).doesNotContain("export-");
-  }
-
-  @Test
-  void theMigrationCarriesOverATableWithNoFamilyAndCanBeRepeated() throws Exception {
-    succeed("table create bare --family f");
-    succeed("table alter bare --drop-family f --yes --purge");
-    String coordinator = LocalCluster.open(folder).layout().coordinators().getFirst().toString();
-    Path to = scratch.resolve("to");
-    run(ChildJvm.command("../../scripts/Export.java", coordinator, to.toString()));
-    succeed("table drop bare --yes --purge");
-    var script = new ArrayList<>(List.of("sh", to.resolve("import.sh").toString()));
-    script.addAll(ChildJvm.command(Main.class));
-
-    run(script);
-    run(script);
-
-    assertThat(succeed("table list --json")).contains("bare").doesNotContain("stand_in");
   }
 
   /** The second line makes every page of the pipe that a large write fills end with a newline. */
@@ -159,15 +141,6 @@ class ExportProcessTest {
     scan.toHandle().destroyForcibly();
     assertThat(scan.waitFor()).isNotZero();
     return new String(scan.getInputStream().readAllBytes(), UTF_8);
-  }
-
-  private void run(List<String> command) throws Exception {
-    Path log = scratch.resolve("log");
-    var builder =
-        new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(log.toFile());
-    builder.environment().put("REFLOAT_CLUSTER", folder.toString());
-    int code = builder.start().waitFor();
-    assertThat(code).as(Files.readString(log)).isZero();
   }
 
   private String succeed(String command) {

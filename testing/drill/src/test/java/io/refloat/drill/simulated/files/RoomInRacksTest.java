@@ -2,7 +2,6 @@ package io.refloat.drill.simulated.files;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.refloat.knownbug.KnownBug;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -53,7 +52,6 @@ class RoomInRacksTest {
   }
 
   @Test
-  @KnownBug(id = "OT7", failsWith = "what the smaller rack would be sent")
   void theSmallerOfTwoRacksHasRoomForItsShareOfThirdCopies() {
     RepairScenario.runAtNewest(
         scratch,

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -92,7 +93,7 @@ class OddRepliesTest {
   }
 
   @Test
-  void aServerWithoutConditionalWritesStillTakesAManifest() throws IOException {
+  void aServerWithoutConditionalWritesIsSentNoManifestWithoutTheCondition() {
     var stored = new AtomicInteger();
     answer(
         call -> {
@@ -106,12 +107,24 @@ class OddRepliesTest {
           }
         });
 
-    try (ObjectStore.Upload upload = store.create("manifest")) {
-      upload.write(new byte[1], 0, 1);
-      upload.commitIfAbsent();
-    }
+    assertThatThrownBy(() -> store.putIfAbsent("manifest", new byte[1]))
+        .hasMessageContaining("If-None-Match")
+        .matches(it -> !BackupException.mayPass((Exception) it));
+    assertThat(stored).hasValue(0);
+  }
 
-    assertThat(stored).hasValue(1);
+  @Test
+  void aLargeManifestGoesInOneRequestWithItsCondition() throws IOException {
+    var conditions = new CopyOnWriteArrayList<String>();
+    answer(
+        call -> {
+          conditions.add(String.valueOf(call.getRequestHeaders().getFirst("If-None-Match")));
+          reply(call, 412, "<Error><Code>PreconditionFailed</Code></Error>");
+        });
+
+    store.putIfAbsent("manifest", new byte[2 * S3Upload.PART_BYTES]);
+
+    assertThat(conditions).containsExactly("*");
   }
 
   private void answer(HttpHandler handler) {

@@ -12,7 +12,7 @@ import software.amazon.awssdk.services.s3.S3Client;
 
 /** Each process finds its endpoint, region and credentials as every user of the SDK does. */
 public final class AwsPlugin implements S3Plugin {
-  /** The SDK's own limit covers only reads. A request has at most one part. */
+  /** The SDK's own limit covers only reads. A request has at most one part, or a manifest. */
   private static final Duration LONGEST_REQUEST = Duration.ofMinutes(4);
 
   @Override

@@ -1,6 +1,8 @@
 package io.refloat.s3;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.refloat.backup.BackupException;
 import io.refloat.backup.ObjectStore;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -60,30 +62,32 @@ final class S3Upload implements ObjectStore.Upload {
 
   @Override
   public void commit() throws IOException {
-    commit(null);
-  }
-
-  private void commit(@Nullable String ifNoneMatch) throws IOException {
-    String tag = parts.isEmpty() ? sendWhole(ifNoneMatch) : joinParts(ifNoneMatch);
-    // S3 sends its 200 before it knows the outcome, and the SDK takes an empty body for a success.
-    if (tag == null) {
-      throw new IOException("S3 did not confirm that it has stored " + key);
-    }
+    requireTag(parts.isEmpty() ? sendWhole(null) : joinParts());
     uploadId = null;
   }
 
-  @Override
-  public void commitIfAbsent() throws IOException {
+  /** In one request however large, since a server may heed the condition only in such a one. */
+  void sendIfAbsent(byte[] contents) throws IOException {
+    unsent = UnsafeByteOperations.unsafeWrap(contents);
     try {
-      commit("*");
+      requireTag(sendWhole("*"));
     } catch (IOException e) {
       int status = e.getCause() instanceof S3Exception refusal ? refusal.statusCode() : 0;
-      if (status != EXISTS && status != NOT_IMPLEMENTED) {
+      if (status == NOT_IMPLEMENTED) {
+        throw new BackupException(BackupException.NO_CONDITIONAL_WRITES, e);
+      }
+      if (status != EXISTS) {
         throw e;
       }
-      if (status == NOT_IMPLEMENTED && store.size(key).isEmpty()) {
-        commit();
-      }
+    }
+  }
+
+  /**
+   * S3 sends its 200 before it knows the outcome, and the SDK takes an empty body for a success.
+   */
+  private void requireTag(@Nullable String tag) throws IOException {
+    if (tag == null) {
+      throw new IOException("S3 did not confirm that it has stored " + key);
     }
   }
 
@@ -107,7 +111,7 @@ final class S3Upload implements ObjectStore.Upload {
     return store.call(key, () -> client.putObject(request.build(), body())).eTag();
   }
 
-  private @Nullable String joinParts(@Nullable String ifNoneMatch) throws IOException {
+  private @Nullable String joinParts() throws IOException {
     if (!unsent.isEmpty()) {
       sendPart();
     }
@@ -116,7 +120,6 @@ final class S3Upload implements ObjectStore.Upload {
             .bucket(bucket)
             .key(fullKey)
             .uploadId(uploadId)
-            .ifNoneMatch(ifNoneMatch)
             .multipartUpload(all -> all.parts(parts));
     return store.call(key, () -> client.completeMultipartUpload(request.build())).eTag();
   }

@@ -29,6 +29,11 @@ record S3Store(S3Client client, String bucket, String prefix) implements ObjectS
   }
 
   @Override
+  public void putIfAbsent(String key, byte[] contents) throws IOException {
+    new S3Upload(this, key).sendIfAbsent(contents);
+  }
+
+  @Override
   public InputStream open(String key) throws IOException {
     return call(key, () -> client.getObject(it -> it.bucket(bucket).key(prefix + key)));
   }
