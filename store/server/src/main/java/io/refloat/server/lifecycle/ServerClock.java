@@ -309,8 +309,10 @@ public final class ServerClock {
 
   private long confirmedIn(LocalClock.State now) {
     Confirmed last = confirmed;
-    // Requests that were confirmed before a cold start may still be waiting to read.
+    // Requests that were confirmed before a cold start may still be waiting to read. A time that is
+    // far ahead has been taken back since, and a step that makes up for it would count it twice.
     return last.coldStarts() == now.steps().coldStarts()
+            && last.runningMicros() - now.running() <= limits.skew()
         ? last.runningMicros()
         : Math.min(last.runningMicros(), now.running());
   }

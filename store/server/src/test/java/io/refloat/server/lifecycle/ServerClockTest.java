@@ -34,6 +34,29 @@ class ServerClockTest {
         });
   }
 
+  /** The others were suspended meanwhile, and outvote this clock. A step then makes up the time. */
+  @Test
+  void aTimeThatWasConfirmedAndThenTakenBackDoesNotCountTwice() {
+    Simulation.run(
+        1,
+        simulation -> {
+          SimulatedNode server = simulation.node("server");
+          var clock = new ServerClock(server, "machine", Timeouts.DEFAULT);
+          long before = server.wallMicros();
+          clock.adjust(ToldTime.of(clock, before, TimeSteps.NONE));
+          while (server.wallMicros() < before + 23_000_000) {
+            simulation.driver().sleep(Timeouts.DEFAULT.heartbeat());
+            ToldTime.confirm(clock);
+          }
+
+          TimeSteps stepped = TimeSteps.NONE.after(server.wallMicros() - before);
+          clock.adjust(ToldTime.of(clock, before, stepped));
+
+          assertThat(clock.stampMicros()).as("the stamp").isEqualTo(server.wallMicros());
+          assertThat(clock.expiry().micros()).as("expiry").isEqualTo(server.wallMicros());
+        });
+  }
+
   /** A request that has had the time confirmed may yet wait for a processor or for storage. */
   @Test
   void aColdStartTakesExpiryNeitherBackNorPastTheNewTime() {
