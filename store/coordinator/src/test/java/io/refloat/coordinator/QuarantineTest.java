@@ -1,5 +1,7 @@
 package io.refloat.coordinator;
 
+import io.refloat.coordinator.world.SimulatedServer;
+import java.util.Comparator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.coordinator.state.Assignment.Phase;
@@ -48,6 +50,38 @@ class QuarantineTest {
           cluster.world.stalling = _ -> false;
           cluster.await("it opens", () -> cluster.status().getOfflineShards() == 0);
           assertThat(cluster.status().getQuarantinedShards()).isZero();
+        });
+  }
+
+  /** The drills' judge excuses this only after a status that lists a quarantined shard. */
+  @Test
+  void aShardLeavesTheServerThatItWasJustMovedToIfThatIsEmptiedForATrial() {
+    SimulatedCluster.run(
+        1,
+        1,
+        3,
+        cluster -> {
+          long poison = poison(cluster);
+          for (int deaths = 1; deaths < ShardState.DEATHS_FOR_QUARANTINE; deaths++) {
+            cluster.restartServer(awaitHeir(cluster, poison));
+          }
+          SimulatedServer last = cluster.servers.get(awaitHeir(cluster, poison));
+          SimulatedServer target =
+              cluster.servers.stream()
+                  .filter(it -> !it.equals(last))
+                  .min(Comparator.comparingLong(it -> it.standIn().shardsServed()))
+                  .orElseThrow();
+          cluster.complete(Ask.move("t", "a", "s" + cluster.servers.indexOf(target)));
+          assertThat(cluster.ownerOf("a")).isSameAs(target);
+          assertThat(cluster.status().getQuarantinedShards()).isZero();
+
+          last.node.kill();
+          cluster.await("it is missed", () -> cluster.liveServers() == 2);
+          assertThat(cluster.status().getQuarantinedShards()).as("as soon as it is").isOne();
+          assertThat(cluster.servers.get(awaitHeir(cluster, poison))).isSameAs(target);
+          assertThat(cluster.ownerOf("a")).isNotSameAs(target);
+          cluster.world.stalling = _ -> false;
+          cluster.restartServer(cluster.servers.indexOf(target));
         });
   }
 

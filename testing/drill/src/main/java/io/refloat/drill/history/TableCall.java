@@ -35,13 +35,14 @@ public record TableCall(String table, Action action, Ending ending, Window windo
    * The table as found: with no shards if there was none.
    *
    * @param marked the families that held a {@link Mark}
-   * @param sameServers whether no server has died or joined since before the previous look
+   * @param undisturbed whether no server has died or joined since before the previous look, and no
+   *     shard was in quarantine then. A server may be emptied to try one, with no operation
    */
   public record Look(
       List<Shard> shards,
       SortedMap<String, Integer> families,
       SortedSet<String> marked,
-      boolean sameServers)
+      boolean undisturbed)
       implements Action {}
 
   /** A line of the shard map. The first start and the last end are empty. */

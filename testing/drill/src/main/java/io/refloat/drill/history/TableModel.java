@@ -120,7 +120,7 @@ final class TableModel implements OrderSearch.Model<TableModel.Table, TableCall>
       return false;
     }
     TableCall moved = table.moved();
-    if (moved == null || !(moved.action() instanceof Move move) || !look.sameServers()) {
+    if (moved == null || !(moved.action() instanceof Move move) || !look.undisturbed()) {
       return true;
     }
     String start = Objects.requireNonNull(table.starts().floor(move.key()));

@@ -1,5 +1,6 @@
 package io.refloat.drill.load;
 
+import io.refloat.protocol.admin.ClusterStatus;
 import com.google.common.collect.ImmutableSortedSet;
 import com.google.protobuf.ByteString;
 import io.refloat.client.Cell;
@@ -35,6 +36,7 @@ final class WatchedTable {
   private final Ledger ledger;
   private final Queue<TableCall> calls = new ConcurrentLinkedQueue<>();
   private volatile List<ServerStatus> liveServers = List.of();
+  private volatile boolean hasQuarantine;
 
   WatchedTable(RefloatClient client, String name, boolean takesMarks, Crew crew, Ledger ledger) {
     this.client = client;
@@ -93,14 +95,17 @@ final class WatchedTable {
     return look;
   }
 
-  /** Says whether they are the very same as before. */
+  /** As {@link Look#undisturbed}. Only a server's death puts a shard in quarantine. */
   private boolean refreshServers() {
     List<ServerStatus> before = liveServers;
+    boolean mayHaveBeenEmptied = hasQuarantine;
+    ClusterStatus status = client.admin().status();
+    hasQuarantine = status.getQuarantinedShards() > 0;
     liveServers =
-        client.admin().status().getServersList().stream()
+        status.getServersList().stream()
             .filter(server -> server.getState() == ServerStatus.State.LIVE)
             .toList();
-    return incarnationsOf(liveServers).equals(incarnationsOf(before));
+    return !mayHaveBeenEmptied && incarnationsOf(liveServers).equals(incarnationsOf(before));
   }
 
   private static List<Long> incarnationsOf(List<ServerStatus> servers) {

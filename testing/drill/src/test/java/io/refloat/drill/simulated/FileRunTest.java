@@ -2,7 +2,6 @@ package io.refloat.drill.simulated;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.refloat.knownbug.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -15,9 +14,9 @@ class FileRunTest {
     assertThat(FileRun.of(1)).isGreaterThan(4);
   }
 
+  /** When it was found, quarantine emptied the server that a shard had just been moved to. */
   @Test
-  @KnownBug(id = "SD9", failsWith = "WHOLE_OPERATIONS")
-  void aShardIsWhereItWasJustMovedAtSeed920289() {
+  void andAtSeed920289() {
     assertThat(FileRun.of(920289)).isPositive();
   }
 }
