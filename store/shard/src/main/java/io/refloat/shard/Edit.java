@@ -2,7 +2,6 @@ package io.refloat.shard;
 
 import io.refloat.shard.edit.EditHeader;
 import io.refloat.shard.edit.HistoryEntry;
-import io.refloat.shard.edit.HorizonEdit;
 import io.refloat.shard.model.Outcome;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -13,7 +12,7 @@ public final class Edit {
   private final long counter;
   private final byte[] bytes;
   private final Outcome.Decided decided;
-  private final boolean isHorizon;
+  private final boolean isOfTheShard;
   private final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
 
   Edit(InFlightEdits inFlight, long counter, byte[] bytes, HistoryEntry entry) {
@@ -21,7 +20,7 @@ public final class Edit {
     this.counter = counter;
     this.bytes = bytes;
     this.decided = entry instanceof EditHeader it ? it.outcome() : new Outcome.Applied(List.of());
-    this.isHorizon = entry instanceof HorizonEdit;
+    this.isOfTheShard = !(entry instanceof EditHeader it) || it.isReservation();
   }
 
   /** 1, 2, 3... within the shard's epoch. */
@@ -29,9 +28,9 @@ public final class Edit {
     return counter;
   }
 
-  /** Whether it only keeps expired cells hidden, and no client made it. */
-  public boolean isHorizon() {
-    return isHorizon;
+  /** Whether it only keeps expired cells hidden or uses up a timestamp, and no client made it. */
+  public boolean isOfTheShard() {
+    return isOfTheShard;
   }
 
   /**

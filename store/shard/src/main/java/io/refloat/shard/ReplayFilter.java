@@ -74,7 +74,7 @@ final class ReplayFilter {
     long head = edit.rowHead();
     boolean plainlyInside =
         Long.compareUnsigned(head, startHead) > 0 && Long.compareUnsigned(head, endHead) < 0;
-    return plainlyInside || edit.isHorizon() || edit.isIn(range);
+    return plainlyInside || edit.isIn(range) || edit.isOfTheShard();
   }
 
   /** Whether the edits that it admits leave their history, but no cell. */

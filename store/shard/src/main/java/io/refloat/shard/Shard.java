@@ -211,8 +211,8 @@ public final class Shard {
   }
 
   /** For the cells of a bulk load that have none. */
-  public LoadTimestamp timestampForLoad() {
-    return writes.timestampForLoad();
+  public LoadTimestamp timestampForLoad(long load) {
+    return writes.timestampForLoad(load);
   }
 
   /** That of one row, which is above every one that had been picked for it. May read the row. */

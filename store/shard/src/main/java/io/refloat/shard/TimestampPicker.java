@@ -1,5 +1,6 @@
 package io.refloat.shard;
 
+import java.util.Optional;
 import io.refloat.environment.clock.ClockLimits;
 import io.refloat.shard.model.Change;
 import io.refloat.shard.model.KeyRange;
@@ -15,14 +16,20 @@ import org.jspecify.annotations.Nullable;
  * Picks the timestamp of a change, so that it is above every one picked for its row before. One
  * floor for the whole shard ensures that with no read. But wrong clocks can leave that floor hours
  * ahead of the time, and for as long as it is, each row is read for a floor of its own. See
- * journal/bugs/timestamps-without-right-clocks.md. Used only under the shard's lock.
+ * journal/bugs/timestamps-without-right-clocks.md.
+ *
+ * <p>No read finds the cells of a bulk load that is still staged. So loads take their timestamps
+ * from a set that such changes leave alone. Used only under the shard's lock.
  */
 final class TimestampPicker {
 
   /** So that a wide row that is busy is not read for each of its puts. */
   private static final int ROWS_REMEMBERED = 16;
 
-  private static final long LEAD_OF_A_BUSY_ROW_MICROS = 1_000_000;
+  private static final int LOADS_REMEMBERED = 16;
+
+  /** One timestamp in so many is for loads. The time still catches up with a row that skips it. */
+  private static final int LOADS_TURN = 16;
 
   /** A little over a millisecond, so that the time catches up with a shard that is always busy. */
   private static final long SHARED_FOR_MICROS = 1_100;
@@ -31,6 +38,9 @@ final class TimestampPicker {
 
   /** The last timestamps of some rows, while the floor is ahead. The least recent comes first. */
   private final SequencedMap<ByteBuffer, Picked> lastOfRow = new LinkedHashMap<>();
+
+  /** So that a load of many files raises the floor only once. The oldest comes first. */
+  private final SequencedMap<Long, LoadTimestamp> ofLoads = new LinkedHashMap<>();
 
   private Picked highest = Picked.earlier(-1);
 
@@ -91,8 +101,11 @@ final class TimestampPicker {
       Picked found =
           rowFloor >= schema.roundedDown(floor)
               ? last
-              : Picked.earlier(highestTaken(rowFloor, schema, nowMicros));
+              : Picked.earlier(rowFloor < nowMicros ? -1 : rowFloor);
       next = Objects.requireNonNullElse(lastOfRow.remove(row), found).next(schema, nowMicros);
+      if (isForLoads(next.micros(), schema)) {
+        next = new Picked(schema.nextAbove(next.micros()), nowMicros);
+      }
       lastOfRow.put(row, next);
       if (lastOfRow.size() > ROWS_REMEMBERED) {
         lastOfRow.pollFirstEntry();
@@ -104,34 +117,43 @@ final class TimestampPicker {
     return next.micros();
   }
 
-  LoadTimestamp pickForLoad(KeyRange rows, Schema schema, long nowMicros) {
+  /** Empty unless it was picked here, and lately. */
+  Optional<LoadTimestamp> ofLoad(long load) {
+    return Optional.ofNullable(ofLoads.get(load));
+  }
+
+  LoadTimestamp pickForLoad(long load, KeyRange rows, Schema schema, long nowMicros) {
     long floor = history.pickedTimestamp();
     long micros =
-        isFloorAheadOf(nowMicros) ? nowMicros : Math.max(nowMicros, schema.nextAbove(floor));
+        nextForLoads(isFloorAheadOf(nowMicros) ? nowMicros : Math.max(nowMicros, floor), schema);
     // Or a put or a load that comes before this one is attached would get the same, and be
     // replaced.
     history.notePicked(micros);
-    return new LoadTimestamp(rows, micros, floor);
+    var picked = new LoadTimestamp(rows, micros, floor);
+    ofLoads.put(load, picked);
+    if (ofLoads.size() > LOADS_REMEMBERED) {
+      ofLoads.pollFirstEntry();
+    }
+    return picked;
   }
 
   /** For a load's cells in a row that is not below the load's own timestamp. */
-  long pickForLoadedRow(byte[] row, Schema schema, long rowFloor) {
-    long micros = schema.nextAbove(rowFloor);
-    lastOfRow.computeIfPresent(
-        ByteBuffer.wrap(row), (_, last) -> Picked.earlier(Math.max(last.micros(), micros)));
+  long pickForLoadedRow(Schema schema, long rowFloor) {
+    long micros = nextForLoads(rowFloor, schema);
     history.notePicked(micros);
     return micros;
   }
 
-  /**
-   * The one just above a row is left to a load, of which this owner may know nothing. Not so in a
-   * row that is merely busy, which would then outrun the clock at half the rate.
-   */
-  private static long highestTaken(long rowFloor, Schema schema, long nowMicros) {
-    if (rowFloor < nowMicros) {
-      return -1;
+  private static long nextForLoads(long above, Schema schema) {
+    long micros = schema.nextAbove(above);
+    while (!isForLoads(micros, schema)) {
+      micros = schema.nextAbove(micros);
     }
-    return rowFloor - nowMicros > LEAD_OF_A_BUSY_ROW_MICROS ? schema.nextAbove(rowFloor) : rowFloor;
+    return micros;
+  }
+
+  private static boolean isForLoads(long micros, Schema schema) {
+    return (schema.hasWholeMillis() ? micros / 1_000 : micros) % LOADS_TURN == 0;
   }
 
   private boolean isFloorAheadOf(long nowMicros) {

@@ -421,14 +421,14 @@ final class WritePath {
     }
   }
 
-  LoadTimestamp timestampForLoad() {
-    return locked(
-        () -> {
-          long floor = history.pickedTimestamp();
-          LoadTimestamp picked = timestamps.pickForLoad(range, host.schema(), host.stampMicros());
-          logFloorIfRaised(floor, range.start());
-          return picked;
-        });
+  LoadTimestamp timestampForLoad(long load) {
+    return locked(() -> timestamps.ofLoad(load).orElseGet(() -> pickForLoad(load)));
+  }
+
+  private LoadTimestamp pickForLoad(long load) {
+    LoadTimestamp picked = timestamps.pickForLoad(load, range, host.schema(), host.stampMicros());
+    logFloor();
+    return picked;
   }
 
   /** As {@link #allDurable}, but false too if the shard has stopped logging. */
@@ -449,19 +449,17 @@ final class WritePath {
     }
     return locked(
         () -> {
-          long floor = history.pickedTimestamp();
-          long micros = timestamps.pickForLoadedRow(row, host.schema(), rowFloor);
-          logFloorIfRaised(floor, row);
+          long micros = timestamps.pickForLoadedRow(host.schema(), rowFloor);
+          logFloor();
           return micros;
         });
   }
 
-  /** The next owner must not give a put what a load has got. The past is safe without that. */
-  private void logFloorIfRaised(long before, byte[] row) {
-    long floor = history.pickedTimestamp();
-    if (floor > Math.max(before, host.stampMicros()) && !takesNoEdits()) {
-      EditHeader header = EditHeader.reserving(floor);
-      append(header.encodeAlone(row, nextSequence()), header);
+  /** No later owner of any of the rows may give a put what a load has got, whatever its clock. */
+  private void logFloor() {
+    if (!takesNoEdits()) {
+      EditHeader header = EditHeader.reserving(history.pickedTimestamp());
+      append(header.encodeAlone(range.start(), nextSequence()), header);
     }
   }
 

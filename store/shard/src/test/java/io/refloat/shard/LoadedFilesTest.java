@@ -44,7 +44,7 @@ class LoadedFilesTest {
 
     loadOneCell();
 
-    assertThat(shard.shard().timestampForLoad().micros()).isGreaterThan(AHEAD);
+    assertThat(shard.shard().timestampForLoad(1).micros()).isGreaterThan(AHEAD);
     shard.write("r", Words.put("f:", "later"));
     assertThat(shard.lastPickedTimestamp()).isGreaterThan(AHEAD);
   }

@@ -63,7 +63,9 @@ public final class StagingService {
       LoadStamp proposal) {
     LoadStamps.Stamp proposed = StateWire.stamp(proposal);
     LoadStamps stamps = load.stamps();
-    if (!stamps.cover(proposed.rows())) {
+    if (!stamps.cover(proposed.rows())
+        && transaction.state().loads().stream()
+            .noneMatch(it -> it.mayShareStampWith(load, proposed))) {
       transaction.change(new ClusterChange.LoadStamped(load.id(), proposed));
       stamps = stamps.plus(proposed);
     }

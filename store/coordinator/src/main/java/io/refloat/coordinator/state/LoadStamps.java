@@ -13,7 +13,12 @@ public record LoadStamps(List<Stamp> all) {
   public static final LoadStamps NONE = new LoadStamps(List.of());
 
   /** As the owner of the rows picked it. */
-  public record Stamp(RowKeyRange rows, long micros, long floorMicros) {}
+  public record Stamp(RowKeyRange rows, long micros, long floorMicros) {
+    /** Whether some rows may be ahead of it, which then get timestamps of their own. */
+    boolean dependsOnRow() {
+      return floorMicros >= micros;
+    }
+  }
 
   public List<Stamp> within(RowKeyRange rows) {
     return all.stream().filter(it -> it.rows().clippedTo(rows).isPresent()).toList();

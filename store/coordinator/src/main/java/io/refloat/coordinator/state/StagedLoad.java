@@ -111,6 +111,17 @@ public record StagedLoad(
     return Optional.empty();
   }
 
+  /**
+   * Whether a row might get the same timestamp in both loads. Where rows are far ahead, each load
+   * takes the next one above the row's cells, and neither can see the other's.
+   */
+  public boolean mayShareStampWith(StagedLoad other, LoadStamps.Stamp itsStamp) {
+    return id != other.id
+        && schema.table().equals(other.schema.table())
+        && stamps.within(itsStamp.rows()).stream()
+            .anyMatch(it -> it.dependsOnRow() || itsStamp.dependsOnRow());
+  }
+
   StagedLoad renewedAt(Duration clock, int percentDone) {
     return new StagedLoad(id, schema, folder, clock, percentDone, sealed, stamps, files, heapBytes);
   }

@@ -13,24 +13,22 @@ import java.util.concurrent.ExecutionException;
 final class RowTimestamps {
   private final HostedShard hosted;
   private final List<LoadTimestamp> settled;
-  private final LoadTimestamp proposed;
   private byte[] lastRow = {};
   private long lastMicros = -1;
   private boolean hasReadRows;
 
   /**
-   * @param settled the first that has a row counts. Below cluster version 9 there are none
+   * @param settled the first that has a row counts. A row has none if another load might get the same
    */
-  RowTimestamps(HostedShard hosted, List<LoadTimestamp> settled, LoadTimestamp proposed) {
+  RowTimestamps(HostedShard hosted, List<LoadTimestamp> settled) {
     this.hosted = hosted;
     this.settled = settled;
-    this.proposed = proposed;
   }
 
   long of(byte[] row) {
     if (lastMicros < 0 || !Arrays.equals(row, lastRow)) {
       LoadTimestamp picked =
-          settled.stream().filter(it -> it.rows().contains(row)).findFirst().orElse(proposed);
+          settled.stream().filter(it -> it.rows().contains(row)).findFirst().orElseThrow(RowTimestamps::contested);
       lastMicros =
           picked.dependsOnRow() ? serving(hosted).timestampForLoad(picked, row) : picked.micros();
       hasReadRows |= picked.dependsOnRow();
@@ -59,6 +57,13 @@ final class RowTimestamps {
       throw closed();
     }
     return shard;
+  }
+
+  private static StatusRuntimeException contested() {
+    return Status.FAILED_PRECONDITION
+        .withDescription(
+            "another bulk load is staged in a shard whose timestamps are ahead, since clocks were wrong; load again once that has ended, or give every cell a timestamp")
+        .asRuntimeException();
   }
 
   private static StatusRuntimeException closed() {

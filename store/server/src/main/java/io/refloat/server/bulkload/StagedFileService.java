@@ -164,7 +164,7 @@ public final class StagedFileService {
       throw unavailable("the server is not sure of the time");
     }
     long now = clock.now().micros();
-    RowTimestamps timestamps = settle(request.getLoad(), hosted, shard.timestampForLoad());
+    RowTimestamps timestamps = settle(request.getLoad(), hosted, shard.timestampForLoad(request.getLoad()));
     if (!room.tryAcquire()) {
       throw new BusyException();
     }
@@ -199,7 +199,7 @@ public final class StagedFileService {
                     new LoadTimestamp(
                         ControlWire.decode(it.getRows()), it.getMicros(), it.getFloorMicros()))
             .toList();
-    return new RowTimestamps(hosted, settled, own);
+    return new RowTimestamps(hosted, settled);
   }
 
   private void report(long load, FileRef file) throws InterruptedException, ExecutionException {

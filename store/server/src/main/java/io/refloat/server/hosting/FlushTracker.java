@@ -125,7 +125,7 @@ public final class FlushTracker {
     return tail != null && tail.sinceNanos() - nanos < 0;
   }
 
-  /** Whether a flush would write more than horizons, which take less room in the log. */
+  /** Whether a flush would write more than the shard's own edits, which take less room in the log. */
   public synchronized boolean hasUnwrittenChanges() {
     return !written.inheritance() || lastChange > written.counter();
   }
@@ -171,7 +171,7 @@ public final class FlushTracker {
 
   /** Must be called before the edit is added to the log, whose end was then {@code logEnd}. */
   void logging(Edit edit, WalPosition logEnd) {
-    if (!edit.isHorizon()) {
+    if (!edit.isOfTheShard()) {
       lastChange = edit.counter();
     }
     backlog.add(edit.counter(), edit.bytes().length, logEnd);

@@ -96,6 +96,12 @@ public final class EditFormat {
     OutcomeFormat.write(out, receipt.outcome());
   }
 
+  /** Reads no further than it must, since a split's children ask it of each other's edits. */
+  static boolean isReservation(ByteReader receipt) {
+    receipt.readLong();
+    return receipt.readLong() == EditHeader.OF_THE_SHARD.client();
+  }
+
   static EditHeader readReceipt(ByteReader in) {
     long pickedTimestamp = in.readLong();
     long client = in.readLong();

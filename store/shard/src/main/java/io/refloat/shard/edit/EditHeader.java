@@ -11,11 +11,15 @@ public record EditHeader(ChangeId id, Outcome.Decided outcome, long pickedTimest
   /**
    * Of no client, since theirs are random. Its stamp is the lowest, so forgetting it costs nothing.
    */
-  private static final ChangeId OF_THE_SHARD = new ChangeId(0x6c6f_6164_7374_616dL, 0, 0, 0);
+  static final ChangeId OF_THE_SHARD = new ChangeId(0x6c6f_6164_7374_616dL, 0, 0, 0);
 
   /** Of a change that does nothing but use up a timestamp. */
   public static EditHeader reserving(long timestamp) {
     return new EditHeader(OF_THE_SHARD, new Outcome.Applied(List.of()), timestamp);
+  }
+
+  public boolean isReservation() {
+    return id.client() == OF_THE_SHARD.client();
   }
 
   /** As an edit with no cells. */

@@ -102,9 +102,10 @@ public final class EditScanner {
     return counter;
   }
 
-  /** Whether it is a {@link HorizonEdit}, whose row means nothing. */
-  public boolean isHorizon() {
-    return isHorizon;
+  /** Whether the shard made it by itself. It then has no cells, and is about every row. */
+  public boolean isOfTheShard() {
+    body.moveTo(receiptFrom, edits.position());
+    return isHorizon || EditFormat.isReservation(body);
   }
 
   /** The edit is the {@link #length} bytes from {@link #offset} in this array. */

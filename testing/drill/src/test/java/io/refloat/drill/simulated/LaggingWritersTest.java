@@ -254,20 +254,29 @@ class LaggingWritersTest {
         });
   }
 
+  /** Both would get the timestamp that follows the row's. */
   @Test
-  @KnownBug(id = "CO2", failsWith = "[the versions of the cell]")
-  void twoLoadsThatAreStagedAtOnceInSuchARowAreBothKept() {
+  void ofTwoLoadsThatAreStagedAtOnceInSuchARowOneMustComeAgain() {
     run(
         Duration.ZERO,
         cluster -> {
           stampRowsAhead(cluster, "r");
           try (BulkLoad first = cluster.machines.client.beginBulkLoad("t");
-              BulkLoad second = cluster.machines.client.beginBulkLoad("t")) {
+              BulkLoad second = cluster.machines.client.beginBulkLoad("t");
+              BulkLoad dated = cluster.machines.client.beginBulkLoad("t")) {
             first.put("r", "f", "q", "first").writeFiles();
-            second.put("r", "f", "q", "second").commit();
+            assertThatThrownBy(second.put("r", "f", "q", "second")::commit)
+                .hasMessageContaining("another bulk load");
+            dated.put(copyFromUtf8("r"), "f", copyFromUtf8("q"), 7, copyFromUtf8("dated")).commit();
             first.commit();
           }
-          assertThat(versions(cluster)).as("the versions of the cell").hasSize(3);
+          try (BulkLoad again = cluster.machines.client.beginBulkLoad("t")) {
+            again.put("r", "f", "q", "again").commit();
+          }
+
+          assertThat(versions(cluster))
+              .map(it -> it.value().toStringUtf8())
+              .containsExactly("again", "first", "ahead", "dated");
         });
   }
 
