@@ -1,18 +1,18 @@
 package io.refloat.coordinator;
 
-import io.refloat.coordinator.world.SimulatedServer;
-import java.util.Comparator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.coordinator.state.Assignment.Phase;
 import io.refloat.coordinator.state.ClusterImage;
 import io.refloat.coordinator.state.ShardState;
+import io.refloat.coordinator.world.SimulatedServer;
 import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.admin.FlushTable;
 import io.refloat.protocol.admin.ServerStatus;
 import io.refloat.protocol.admin.SubmitRequest;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

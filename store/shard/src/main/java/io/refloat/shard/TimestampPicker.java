@@ -1,6 +1,5 @@
 package io.refloat.shard;
 
-import java.util.Optional;
 import io.refloat.environment.clock.ClockLimits;
 import io.refloat.shard.model.Change;
 import io.refloat.shard.model.KeyRange;
@@ -9,6 +8,7 @@ import io.refloat.shard.model.Schema;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 

@@ -1,13 +1,16 @@
 package io.refloat.drill;
 
+import io.refloat.drill.load.DrillClock;
 import io.refloat.drill.load.Load;
 import io.refloat.drill.load.LoadReport;
+import io.refloat.environment.Environment;
 import io.refloat.localcluster.ClusterShape;
 import io.refloat.localcluster.LocalCluster;
 import io.refloat.localcluster.StorageKind;
 import io.refloat.localcluster.ThrowawayCluster;
 import io.refloat.localcluster.Tuning;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,6 +24,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,8 +37,15 @@ public final class DrillRun {
   private final Observer observer;
   private final Violations violations = new Violations();
   private final List<ThrowawayCluster> throwaways = new ArrayList<>();
+  private final List<Path> histories = new ArrayList<>();
+  private final DrillClock clock;
 
   public DrillRun(long seed, Venue venue, Observer observer) {
+    this(seed, venue, observer, new DrillClock(Environment.system()));
+  }
+
+  private DrillRun(long seed, Venue venue, Observer observer, DrillClock clock) {
+    this.clock = clock;
     this.seed = seed;
     this.venue = venue;
     this.observer = observer;
@@ -49,12 +60,16 @@ public final class DrillRun {
     // A drill that has lost a thread checks less than it claims to.
     Thread.setDefaultUncaughtExceptionHandler(
         (thread, failure) -> violations.add("the drill's thread " + thread.getName(), failure));
+    Thread watcher = clock.watch();
     Optional<Drill.Findings> findings = attempt(drill);
+    watcher.interrupt();
+    DrillClock.Figures ofClock = clock.figures();
+    log.info("During the drill {}", ofClock);
     Thread.setDefaultUncaughtExceptionHandler(before);
     // What is seen once the clusters are taken away means nothing.
     var seen = new ArrayList<>(violations.list());
-    List<Path> logs = removeClusters(!seen.isEmpty(), seen::add);
-    return new Verdict(seed, seen, findings, logs);
+    List<Path> evidence = cleanUp(!seen.isEmpty(), seen::add);
+    return new Verdict(seed, seen, findings, evidence, ofClock);
   }
 
   private Optional<Drill.Findings> attempt(Drill drill) {
@@ -71,14 +86,14 @@ public final class DrillRun {
    * side by side. Its first violation becomes one of this run's, under its {@code name}.
    */
   public Optional<Drill.Findings> judgePart(String name, Drill drill) throws IOException {
-    var part = new DrillRun(seed, venue, new PartObserver(name, observer));
+    var part = new DrillRun(seed, venue, new PartObserver(name, observer), clock);
     Optional<Drill.Findings> findings = part.attempt(drill);
     var seen = new ArrayList<>(part.violations.list());
     seen.forEach(violation -> part.step("violation: " + violation));
-    List<Path> logs = part.removeClusters(!seen.isEmpty(), seen::add);
+    List<Path> evidence = part.cleanUp(!seen.isEmpty(), seen::add);
     if (!seen.isEmpty()) {
       String more = seen.size() > 1 ? ", and " + (seen.size() - 1) + " more" : "";
-      violations.add("%s: %s%s %s".formatted(name, seen.getFirst(), more, logs));
+      violations.add("%s: %s%s %s".formatted(name, seen.getFirst(), more, evidence));
     }
     return findings;
   }
@@ -111,6 +126,16 @@ public final class DrillRun {
 
   public Violations violations() {
     return violations;
+  }
+
+  public DrillClock clock() {
+    return clock;
+  }
+
+  /** An empty file in {@code folder}. It is deleted after the drill, unless that has failed. */
+  public Path newHistoryFile(Path folder) throws IOException {
+    histories.add(Files.createTempFile(Files.createDirectories(folder), "history-", ".bin"));
+    return histories.getLast();
   }
 
   /** Says what the drill is doing now, on a terminal and in the log. */
@@ -174,8 +199,23 @@ public final class DrillRun {
     return cluster;
   }
 
-  private List<Path> removeClusters(boolean keepLogs, Consumer<String> failures) {
+  /** Returns what has been kept. */
+  private List<Path> cleanUp(boolean hasFailed, Consumer<String> failures) {
     observer.progress("cleaning up");
+    if (hasFailed) {
+      return Stream.concat(removeClusters(true, failures).stream(), histories.stream()).toList();
+    }
+    for (Path history : histories) {
+      try {
+        Files.deleteIfExists(history);
+      } catch (IOException e) {
+        failures.accept("the drill could not delete its history: " + e);
+      }
+    }
+    return removeClusters(false, failures);
+  }
+
+  private List<Path> removeClusters(boolean keepLogs, Consumer<String> failures) {
     var kept = new ArrayList<Path>();
     for (ThrowawayCluster throwaway : throwaways) {
       try (throwaway) {

@@ -18,7 +18,8 @@ final class RowTimestamps {
   private boolean hasReadRows;
 
   /**
-   * @param settled the first that has a row counts. A row has none if another load might get the same
+   * @param settled the first that has a row counts. A row has none if another load might get the
+   *     same
    */
   RowTimestamps(HostedShard hosted, List<LoadTimestamp> settled) {
     this.hosted = hosted;
@@ -28,7 +29,10 @@ final class RowTimestamps {
   long of(byte[] row) {
     if (lastMicros < 0 || !Arrays.equals(row, lastRow)) {
       LoadTimestamp picked =
-          settled.stream().filter(it -> it.rows().contains(row)).findFirst().orElseThrow(RowTimestamps::contested);
+          settled.stream()
+              .filter(it -> it.rows().contains(row))
+              .findFirst()
+              .orElseThrow(RowTimestamps::contested);
       lastMicros =
           picked.dependsOnRow() ? serving(hosted).timestampForLoad(picked, row) : picked.micros();
       hasReadRows |= picked.dependsOnRow();

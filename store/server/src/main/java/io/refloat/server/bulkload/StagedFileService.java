@@ -164,7 +164,8 @@ public final class StagedFileService {
       throw unavailable("the server is not sure of the time");
     }
     long now = clock.now().micros();
-    RowTimestamps timestamps = settle(request.getLoad(), hosted, shard.timestampForLoad(request.getLoad()));
+    RowTimestamps timestamps =
+        settle(request.getLoad(), hosted, shard.timestampForLoad(request.getLoad()));
     if (!room.tryAcquire()) {
       throw new BusyException();
     }

@@ -125,7 +125,9 @@ public final class FlushTracker {
     return tail != null && tail.sinceNanos() - nanos < 0;
   }
 
-  /** Whether a flush would write more than the shard's own edits, which take less room in the log. */
+  /**
+   * Whether a flush would write more than the shard's own edits, which take less room in the log.
+   */
   public synchronized boolean hasUnwrittenChanges() {
     return !written.inheritance() || lastChange > written.counter();
   }

@@ -3,6 +3,8 @@ package io.refloat.drill.history;
 import java.io.ByteArrayOutputStream;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -93,6 +95,19 @@ public final class History {
 
   public void forEach(Consumer<Call> action) {
     pieces.forEach(piece -> unpack(piece, action));
+  }
+
+  /** The calls on a row, and the scans that covered it, in order of invocation. */
+  public List<Call> callsOn(long row) {
+    var calls = new ArrayList<Call>();
+    forEach(
+        call -> {
+          if (new RowRange(call.row(), call.lastRow()).contains(row)) {
+            calls.add(call);
+          }
+        });
+    calls.sort(Comparator.comparingLong(Call::invoked));
+    return calls;
   }
 
   /** The most by which any call has been made to look longer than it was. */

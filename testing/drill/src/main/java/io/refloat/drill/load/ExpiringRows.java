@@ -23,7 +23,8 @@ import java.util.random.RandomGenerator;
  * Writes cells that expire within seconds, among the other rows. Under a long limit on age they are
  * dated nearly that far back. Each expiry goes into the history as a delete that must take effect
  * at one instant near its time, so the ordinary check finds a cell that any get or scan missed
- * early, showed late or showed again.
+ * early, showed late or showed again. That time moves only as far as {@link DrillClock} has seen
+ * this machine's own clocks part.
  */
 final class ExpiringRows {
   /** By which journal/promises.md lets an expiry be early or late. */
@@ -43,6 +44,7 @@ final class ExpiringRows {
   private static final int FEWEST_PER_SECOND = 25;
 
   private final Environment environment;
+  private final DrillClock clock;
   private final Requests requests;
   private final Ledger ledger;
   private final Duration maxAge;
@@ -53,8 +55,14 @@ final class ExpiringRows {
   /** A get to be sent. All those of a row share {@code shown}. */
   private record Look(long due, long row, AtomicBoolean shown) {}
 
-  ExpiringRows(Environment environment, Requests requests, Ledger ledger, Duration maxAge) {
+  ExpiringRows(
+      Environment environment,
+      DrillClock clock,
+      Requests requests,
+      Ledger ledger,
+      Duration maxAge) {
     this.environment = environment;
+    this.clock = clock;
     this.requests = requests;
     this.ledger = ledger;
     this.maxAge = maxAge;
@@ -137,22 +145,35 @@ final class ExpiringRows {
   /** A cell that is to live for the whole limit gets its timestamp from the server. */
   private CompletableFuture<Void> put(long row, long lifeNanos, long due) {
     long backMicros = TimeUnit.NANOSECONDS.toMicros(maxAge.toNanos() - lifeNanos);
-    long before = ledger.now();
-    long timestamp = environment.wallMicros() - backMicros;
+    long earliest = ledger.now() + lifeNanos - SLACK;
+    DrillClock.Reading dated = clock.read();
     CompletableFuture<Call> sent =
         backMicros == 0
             ? requests.put(row, RowFormat.Shape.ONE_CELL, due)
-            : requests.putDated(row, timestamp, due);
+            : requests.putDated(row, dated.wallMicros() - backMicros, due);
     return ledger
         .record(
-            sent,
+            // Until then the machine may yet be suspended, which brings the expiry nearer.
+            sent.thenCombine(reaching(earliest), (put, _) -> put),
             (answered, _) -> {
               Call put = Objects.requireNonNull(answered);
               long stampedBy = backMicros == 0 ? put.returned() : put.invoked();
-              return put.expiring(
-                  before + lifeNanos - SLACK, stampedBy + lifeNanos + SLACK + timeOff.toNanos());
+              long from = earliest - clock.extraAgeSince(dated);
+              long late = SLACK + timeOff.toNanos() + clock.lateness();
+              return put.expiring(from, stampedBy + lifeNanos + late);
             })
         .thenAccept(expiry -> written.add(expiry.outcome() == Call.Outcome.OK ? 1 : 0));
+  }
+
+  private CompletableFuture<Long> reaching(long time) {
+    var reached = new CompletableFuture<Long>();
+    long left = time - ledger.now();
+    if (left > 0) {
+      environment.after(Duration.ofNanos(left), () -> reached.complete(time));
+    } else {
+      reached.complete(time);
+    }
+    return reached;
   }
 
   private void look(Look look, long due) {

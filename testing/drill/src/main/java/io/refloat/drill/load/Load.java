@@ -81,7 +81,12 @@ public final class Load implements AutoCloseable {
   /** How far this member has got. */
   public record Progress(long writes, long unanswered, long scannedRows, List<Violation> broken) {}
 
-  private Load(Environment environment, List<RefloatClient> clients, LoadPlan plan, Team team) {
+  private Load(
+      Environment environment,
+      DrillClock clock,
+      List<RefloatClient> clients,
+      LoadPlan plan,
+      Team team) {
     Preconditions.checkArgument(clients.size() == plan.clients(), "the plan has other clients");
     this.environment = environment;
     this.client = clients.getFirst();
@@ -105,7 +110,7 @@ public final class Load implements AutoCloseable {
     requests = new Requests(tables, ledger, bulk);
     LoadPlan own = plan.withWritesPerSecond(ownPartOf(plan.writesPerSecond()));
     traffic = new Traffic(own, requests, ledger, spread);
-    expiring = new ExpiringRows(environment, requests, ledger, plan.schema().maxAge());
+    expiring = new ExpiringRows(environment, clock, requests, ledger, plan.schema().maxAge());
   }
 
   /** Creates the plan's table, which must not exist. The client stays the caller's to close. */
@@ -116,13 +121,17 @@ public final class Load implements AutoCloseable {
   /** The same for a plan with several clients. The first also fills, and runs operations. */
   public static Load create(Environment environment, List<RefloatClient> clients, LoadPlan plan) {
     createTable(clients.getFirst().admin(), plan);
-    return join(environment, clients, plan, Team.alone(environment));
+    return join(environment, new DrillClock(environment), clients, plan, Team.alone(environment));
   }
 
   /** One member's load, on a new table that has been created for the whole team. */
   public static Load join(
-      Environment environment, List<RefloatClient> clients, LoadPlan plan, Team team) {
-    return new Load(environment, clients, plan, team);
+      Environment environment,
+      DrillClock clock,
+      List<RefloatClient> clients,
+      LoadPlan plan,
+      Team team) {
+    return new Load(environment, clock, clients, plan, team);
   }
 
   public static void createTable(Admin admin, LoadPlan plan) {

@@ -1,6 +1,5 @@
 package io.refloat.drill.load;
 
-import io.refloat.protocol.admin.ClusterStatus;
 import com.google.common.collect.ImmutableSortedSet;
 import com.google.protobuf.ByteString;
 import io.refloat.client.Cell;
@@ -16,6 +15,7 @@ import io.refloat.drill.history.TableCall.Ending;
 import io.refloat.drill.history.TableCall.Look;
 import io.refloat.drill.history.Violation;
 import io.refloat.drill.history.Window;
+import io.refloat.protocol.admin.ClusterStatus;
 import io.refloat.protocol.admin.ServerLocation;
 import io.refloat.protocol.admin.ServerStatus;
 import java.util.List;

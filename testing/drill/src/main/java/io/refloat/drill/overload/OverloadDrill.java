@@ -21,7 +21,6 @@ import io.refloat.environment.Environment;
 import io.refloat.localcluster.LocalCluster;
 import io.refloat.localcluster.Tuning;
 import io.refloat.protocol.admin.ServerStatus;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
@@ -75,7 +74,7 @@ public record OverloadDrill(
   public Findings run(DrillRun run) throws Exception {
     LocalCluster cluster =
         run.startCluster(run.shapeOr(shape::cluster), options.after(Tuning.DEFAULTS));
-    Path history = Files.createTempFile(cluster.folder(), "history", ".bin");
+    Path history = run.newHistoryFile(cluster.logs());
     LoadPlan plan = shape.load(run.seed()).withNewTableName().withHistoryFile(history);
     var impatient = ClientOptions.DEFAULT.withTimeout(timeout);
     ProcessorSplit split = ProcessorSplit.between(cluster);
@@ -98,7 +97,6 @@ public record OverloadDrill(
       return new Findings(ofBusy.acknowledgedWrites() + ofQuiet.writes(), figures);
     } finally {
       split.end();
-      Files.deleteIfExists(history);
     }
   }
 

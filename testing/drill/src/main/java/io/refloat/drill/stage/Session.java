@@ -16,7 +16,6 @@ import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.admin.ServerStatus;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -45,7 +44,6 @@ public sealed class Session implements AutoCloseable permits Stage {
   private final Network network = new GrpcNetwork();
   private final List<RefloatClient> clients;
   private final RefloatClient idleClient;
-  private final Path history;
   private final String table;
   private final Load load;
   private final Inspector inspector;
@@ -77,11 +75,11 @@ public sealed class Session implements AutoCloseable permits Stage {
             .limit(plan.clients())
             .toList();
     idleClient = detour.apply(RefloatClient.connect(coordinators, CLIENT));
-    history = Files.createTempFile(Files.createDirectories(folder), "history", ".bin");
     run.step("creating a table of %,d shards".formatted(plan.shards()));
     table = team.fromFirst("the new table", String.class, () -> createTable(plan));
-    LoadPlan named = plan.withTable(table).withHistoryFile(history);
-    load = Load.join(Environment.system(), clients, named, team);
+    LoadPlan named = plan.withTable(table).withHistoryFile(run.newHistoryFile(folder));
+    load = Load.join(Environment.system(), run.clock(), clients, named, team);
+    run.step("the history's clock is at %.3f s".formatted(load.now() / 1e9));
     if (!run.makesClusters()) {
       load.allowForTimeOff();
     }
@@ -182,7 +180,6 @@ public sealed class Session implements AutoCloseable permits Stage {
       Thread.currentThread().interrupt();
     } finally {
       disconnect();
-      Files.deleteIfExists(history);
     }
   }
 

@@ -44,7 +44,7 @@ public final class Stage extends Session {
     super(
         run,
         cluster.layout().coordinators(),
-        cluster.folder(),
+        cluster.logs(),
         plan,
         Team.alone(Environment.system()),
         detour);

@@ -20,7 +20,6 @@ import io.refloat.protocol.Address;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.admin.ServerLocation;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
@@ -53,7 +52,7 @@ public record WitnessDrill(
 
   @Override
   public Findings run(DrillRun run) throws Exception {
-    Path history = Files.createTempFile("refloat-history", ".bin");
+    Path history = run.newHistoryFile(Path.of(System.getProperty("java.io.tmpdir")));
     LoadPlan plan =
         LoadPlan.of(run.seed(), shards, writesPerSecond).withWritesPerRead(3).withNewTableName();
     try (var client = RefloatClient.connect(coordinators, ClientOptions.DEFAULT);
@@ -81,8 +80,6 @@ public record WitnessDrill(
               report.operationsThat(TableCall.Ending.ROLLED_BACK),
               straight.stream().mapToLong(StraightTraffic::sent).sum(),
               seconds(longestOutage)));
-    } finally {
-      Files.deleteIfExists(history);
     }
   }
 

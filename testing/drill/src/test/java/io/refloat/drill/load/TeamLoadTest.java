@@ -245,6 +245,6 @@ class TeamLoadTest {
       Load.createTable(client.admin(), plan);
     }
     team.meet("the table");
-    return Load.join(node, List.of(client), plan, team);
+    return Load.join(node, new DrillClock(node), List.of(client), plan, team);
   }
 }

@@ -12,10 +12,14 @@ import io.refloat.drill.load.Load;
 import io.refloat.drill.load.LoadPlan;
 import io.refloat.drill.load.LoadSchema;
 import io.refloat.drill.load.RowStyle;
+import io.refloat.simulation.SimulatedNode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The load's expiring cells, on real servers. Another limit than the load knows of plays a bug. */
@@ -45,11 +49,7 @@ class ExpiringLoadTest {
     PlainCluster.run(
         cluster -> {
           try (Load load = loadOn(cluster, WEEK)) {
-            Family wrong = Family.named("e").withMaxAge(WEEK.plusSeconds(seconds));
-            cluster
-                .client
-                .admin()
-                .run(OperationRequest.alterTable("load", List.of(wrong), List.of()));
+            keepFor(cluster, WEEK.plusSeconds(seconds));
             load.startTraffic();
             cluster.sleep(Duration.ofSeconds(12));
 
@@ -58,6 +58,76 @@ class ExpiringLoadTest {
                 .containsOnly(Promise.LATEST_WRITE);
           }
         });
+  }
+
+  /** What can befall the machine that has both the drill and its cluster. */
+  enum Mishap {
+    /** Cells age meanwhile, though the history's clock stands still. */
+    KERNEL_SLEEPS,
+    /** So a suspension looks if the hypervisor hides it. Later cells then expire late. */
+    WALL_STEPS_FORWARD,
+    WALL_STEPS_BACK;
+
+    void strike(PlainCluster cluster, List<SimulatedNode> nodes) throws InterruptedException {
+      if (this == KERNEL_SLEEPS) {
+        nodes.forEach(SimulatedNode::suspend);
+        cluster.sleep(Duration.ofSeconds(20));
+        nodes.forEach(SimulatedNode::wakeFromSleep);
+      } else {
+        Duration step = Duration.ofSeconds(this == WALL_STEPS_FORWARD ? 20 : -8);
+        nodes.forEach(it -> it.jumpClock(step));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void whatBefallsTheDrillsOwnMachineIsNoViolation(Mishap mishap) {
+    assertThat(violationsAfter(mishap, 0)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "KERNEL_SLEEPS, -8",
+    "KERNEL_SLEEPS, 8",
+    "WALL_STEPS_FORWARD, -28",
+    "WALL_STEPS_FORWARD, 8",
+    "WALL_STEPS_BACK, -8",
+    "WALL_STEPS_BACK, 16"
+  })
+  void andItExcusesNoMoreThanItExplains(Mishap mishap, int secondsLate) {
+    assertThat(violationsAfter(mishap, secondsLate))
+        .extracting(Violation::promise)
+        .containsOnly(Promise.LATEST_WRITE);
+  }
+
+  /** If the limit is to be wrong, all cells are put after the mishap. */
+  private static List<Violation> violationsAfter(Mishap mishap, int secondsLate) {
+    var found = new ArrayList<Violation>();
+    PlainCluster.run(
+        cluster -> {
+          SimulatedNode drill = cluster.simulation.node("drill");
+          var nodes = new ArrayList<>(List.of(drill, cluster.node("coordinator")));
+          cluster.liveServers().forEach(it -> nodes.add(cluster.node(it)));
+          LoadPlan plan = LoadPlan.of(1, 6, 20).withSchema(LoadSchema.KEPT_FOR_A_WEEK);
+          try (Load load = Load.create(drill, cluster.client, plan)) {
+            if (secondsLate == 0) {
+              load.startTraffic();
+            }
+            cluster.sleep(Duration.ofSeconds(6));
+            mishap.strike(cluster, nodes);
+            keepFor(cluster, WEEK.plusSeconds(secondsLate));
+            load.startTraffic();
+            cluster.sleep(Duration.ofSeconds(35));
+            found.addAll(load.verify().violations());
+          }
+        });
+    return found;
+  }
+
+  private static void keepFor(PlainCluster cluster, Duration maxAge) {
+    Family family = Family.named("e").withMaxAge(maxAge);
+    cluster.client.admin().run(OperationRequest.alterTable("load", List.of(family), List.of()));
   }
 
   @Test

@@ -15,5 +15,4 @@ class StoppedClocksRunTest {
   void noCellGoesEarlyOrComesBackAndTheTablesServe(long seed) {
     StoppedClocksRun.of(seed);
   }
-
 }

@@ -32,6 +32,7 @@ import picocli.CommandLine.Command;
       CapacityCommand.class,
       OverloadCommand.class,
       PausesCommand.class,
-      StorageDrillCommand.class
+      StorageDrillCommand.class,
+      HistoryCommand.class
     })
 public final class DrillCommand {}

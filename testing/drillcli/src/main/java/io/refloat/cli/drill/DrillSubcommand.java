@@ -126,9 +126,10 @@ public abstract class DrillSubcommand extends Subcommand {
   private void report(Verdict verdict) {
     output().result(resultOf(verdict), () -> text(verdict));
     if (!verdict.ok()) {
-      String logs = verdict.logs().isEmpty() ? "" : " (see " + verdict.logs().getLast() + ")";
+      String clock = verdict.clock().isSteady() ? "" : "; " + verdict.clock();
+      String kept = verdict.evidence().isEmpty() ? "" : "; see " + verdict.evidence();
       throw new CommandFailure(
-          "failed with seed " + seed + ": " + verdict.violations().getFirst() + logs);
+          "failed with seed " + seed + ": " + verdict.violations().getFirst() + clock + kept);
     }
   }
 
@@ -156,6 +157,11 @@ public abstract class DrillSubcommand extends Subcommand {
     verdict
         .findings()
         .ifPresent(found -> result.setAll((ObjectNode) Output.toJson(found.figures())));
+    result.set("own_clock", Output.toJson(verdict.clock()));
+    if (!verdict.ok()) {
+      result.set(
+          "evidence", Output.toJson(verdict.evidence().stream().map(Path::toString).toList()));
+    }
     return result;
   }
 
