@@ -1,5 +1,6 @@
-// Fails unless the README's "Known issues", the rows of docs/known-issues.md and the tests that are
-// marked @KnownBug, all under the given folder, name the same bugs.
+// Fails unless the rows of docs/known-issues.md and the tests that are marked @KnownBug, all under the
+// given folder, name the same bugs. The README's list is the first sentence of each row about lost data
+// or wrong answers: this checks that too, or with --write makes it so.
 
 static final String PAGE = "docs/known-issues.md";
 static final Pattern ID = Pattern.compile("\\b([A-Z]+\\d+)\\b");
@@ -7,8 +8,10 @@ static final Pattern MARK =
     Pattern.compile("^\\s*@KnownBug\\(.*?\\bid = \"([^\"]*)\"", Pattern.MULTILINE | Pattern.DOTALL);
 static final Pattern ROW = Pattern.compile("^\\| ([^|]+) \\|.*\\| ([^|]+) \\|$", Pattern.MULTILINE);
 static final Pattern TEST_LINK = Pattern.compile("]\\(\\.\\./([^)]+\\.java)\\)");
-static final Pattern SECTION = Pattern.compile("\n## Known issues\n(.*?)(?:\n## |\\z)", Pattern.DOTALL);
-static final Pattern LINE = Pattern.compile("^- ([^:\n]*)", Pattern.MULTILINE);
+static final Pattern WORST = Pattern.compile("\n## Lost data or wrong answers\n(.*?)\n## ", Pattern.DOTALL);
+static final Pattern FIRST_SENTENCE = Pattern.compile("^\\| ([^|]+) \\| (.+?)(?:\\. | \\|)", Pattern.MULTILINE);
+static final Pattern LINK = Pattern.compile("\\[([^]]*)]\\([^)]*\\)");
+static final Pattern SUMMARY = Pattern.compile("(?s)(\n## Known issues\n.*?\n\n)(?:- [^\n]*\n)+");
 
 /** Says that a test class, by its path from the root, has an expected failure for a bug. */
 record Mark(String id, String test) {}
@@ -18,11 +21,9 @@ final List<String> faults = new ArrayList<>();
 void main(String[] arguments) throws IOException {
   Path root = Path.of(arguments[0]);
   Set<Mark> marks = marksUnder(root);
-  var listed = new TreeSet<String>();
   var linked = new HashSet<Mark>();
   for (MatchResult row : ROW.matcher(Files.readString(root.resolve(PAGE))).results().toList()) {
     for (String id : idsIn(row.group(1))) {
-      listed.add(id);
       List<Mark> named = all(TEST_LINK, row.group(2)).stream().map(test -> new Mark(id, test)).toList();
       if (!row.group(2).startsWith("None")) {
         linked.addAll(named);
@@ -37,15 +38,27 @@ void main(String[] arguments) throws IOException {
         linked.contains(mark),
         mark.id() + " is marked in " + mark.test() + ", but has no row in " + PAGE + " with that test");
   }
-  List<String> summarized =
-      all(SECTION, Files.readString(root.resolve("README.md"))).stream()
-          .flatMap(section -> all(LINE, section).stream())
-          .flatMap(line -> idsIn(line).stream())
-          .toList();
-  listed.forEach(id -> require(summarized.contains(id), id + " is in " + PAGE + ", but not in README.md"));
-  summarized.forEach(id -> require(listed.contains(id), id + " is in README.md, but not in " + PAGE));
+  summarize(root, List.of(arguments).contains("--write"));
   faults.forEach(System.err::println);
   System.exit(faults.isEmpty() ? 0 : 1);
+}
+
+void summarize(Path root, boolean writes) throws IOException {
+  String rows = all(WORST, Files.readString(root.resolve(PAGE))).getFirst();
+  String lines =
+      FIRST_SENTENCE.matcher(LINK.matcher(rows).replaceAll("$1")).results()
+          .map(row -> "- " + row.group(1) + ": " + row.group(2) + ".\n")
+          .collect(Collectors.joining());
+  Path readme = root.resolve("README.md");
+  String before = Files.readString(readme);
+  Matcher summary = SUMMARY.matcher(before);
+  require(summary.find(), "README.md has no list under 'Known issues'");
+  String after = summary.replaceFirst("$1" + Matcher.quoteReplacement(lines));
+  if (writes) {
+    Files.writeString(readme, after);
+  } else {
+    require(after.equals(before), "README.md differs from " + PAGE + "; run this with --write");
+  }
 }
 
 Set<Mark> marksUnder(Path root) throws IOException {
