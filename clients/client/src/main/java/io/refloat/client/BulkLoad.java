@@ -12,6 +12,7 @@ import io.refloat.protocol.Network;
 import io.refloat.protocol.PackedCell;
 import io.refloat.protocol.admin.Operation;
 import io.refloat.protocol.admin.ServerLocation;
+import io.refloat.protocol.table.Granularity;
 import io.refloat.protocol.table.TableSchema;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -54,6 +55,7 @@ public final class BulkLoad implements AutoCloseable {
   private List<Long> committedOfOthers = List.of();
   private boolean mayBeAttached;
   private boolean isCommitted;
+  private boolean takesMillis;
   private volatile boolean isClosed;
 
   BulkLoad(Admin admin, Network network, Environment environment, long id, boolean owns) {
@@ -63,7 +65,8 @@ public final class BulkLoad implements AutoCloseable {
     this.owns = owns;
     schema = RefloatException.await(() -> admin.renewLoad(id, 0), false).getSchema();
     schema.getFamiliesList().forEach(it -> familyIds.put(it.getName(), it.getId()));
-    sender = new FileSender(network, environment, admin.timeout(), id, this::owners);
+    sender =
+        new FileSender(network, environment, admin.timeout(), id, storesMillis(), this::owners);
     sorter = newSorter(environment);
     environment.after(RENEW_EVERY, this::renew);
   }
@@ -76,6 +79,16 @@ public final class BulkLoad implements AutoCloseable {
   /** Tells {@code listener}, on any thread, what percentage of the cells is in files. */
   public BulkLoad onProgress(IntConsumer listener) {
     progress = listener;
+    return this;
+  }
+
+  /** Counts the timestamps of later puts in milliseconds. A table of microseconds refuses that. */
+  public BulkLoad inMillis() {
+    if (schema.getGranularity() == Granularity.MICROS) {
+      throw RefloatException.invalid(
+          "the table's granularity is microseconds, so a load cannot count in milliseconds");
+    }
+    takesMillis = true;
     return this;
   }
 
@@ -198,8 +211,20 @@ public final class BulkLoad implements AutoCloseable {
     return this;
   }
 
-  private long checked(long timestampMicros) {
-    return RowChange.checkedTimestamp(timestampMicros, schema.getGranularity());
+  /** Returns it as the table stores it. */
+  private long checked(long timestamp) {
+    if (!takesMillis) {
+      RowChange.checkedTimestamp(timestamp, schema.getGranularity());
+      return storesMillis() ? timestamp / 1_000 : timestamp;
+    }
+    if (timestamp < 0 || (!storesMillis() && timestamp > Long.MAX_VALUE / 1_000)) {
+      throw RefloatException.invalid("the table cannot hold a timestamp of " + timestamp + " ms");
+    }
+    return storesMillis() ? timestamp : timestamp * 1_000;
+  }
+
+  private boolean storesMillis() {
+    return schema.getGranularity() == Granularity.ANY_MILLIS;
   }
 
   private void requireUsable() {

@@ -7,6 +7,7 @@ import io.refloat.cli.certs.CertsCommand;
 import io.refloat.cli.cluster.CheckCommand;
 import io.refloat.cli.cluster.ClusterCommand;
 import io.refloat.cli.cluster.StatusCommand;
+import io.refloat.cli.data.AppendCommand;
 import io.refloat.cli.data.DeleteCommand;
 import io.refloat.cli.data.GetCommand;
 import io.refloat.cli.data.ImportCommand;
@@ -56,6 +57,7 @@ public final class Main {
           GetCommand.class,
           DeleteCommand.class,
           IncrementCommand.class,
+          AppendCommand.class,
           ImportCommand.class,
           ScanCommand.class,
           ShardCommand.class,

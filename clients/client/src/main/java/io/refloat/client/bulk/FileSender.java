@@ -67,6 +67,7 @@ public final class FileSender {
   private final Environment environment;
   private final Duration timeout;
   private final long load;
+  private final boolean inMillis;
   private final Supplier<List<Owner>> lookUp;
   private final AtomicLong sentBytes = new AtomicLong();
   private volatile long totalBytes;
@@ -82,7 +83,9 @@ public final class FileSender {
       Environment environment,
       Duration timeout,
       long load,
+      boolean inMillis,
       Supplier<List<Owner>> lookUp) {
+    this.inMillis = inMillis;
     this.network = network;
     this.environment = environment;
     this.timeout = timeout;
@@ -261,6 +264,7 @@ public final class FileSender {
             .setChunk(number)
             .setFile(reply.get().getFile())
             .setWallMicros(environment.wallMicros())
+            .setInMillis(inMillis)
             .setCells(UnsafeByteOperations.unsafeWrap(chunk.flip()))
             .setLast(next == null || !isBefore(next, limit));
         reply = call(owner, request.build()).thenApply(FileSender::unlessBusy);

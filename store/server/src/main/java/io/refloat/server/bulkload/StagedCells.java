@@ -10,6 +10,7 @@ import io.refloat.shard.model.FamilySpec;
 import io.refloat.shard.model.KeyRange;
 import io.refloat.shard.model.Schema;
 import io.refloat.shard.model.SenderBehindException;
+import io.refloat.shard.model.TimestampUnit;
 import io.refloat.shard.model.WriterLag;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -76,8 +77,9 @@ final class StagedCells {
     }
     if (cell.timestamp() == PackedCell.NO_TIMESTAMP) {
       untimed.moveTo(cell);
-      pickedTimestamp = schema.roundedDown(timestamps.applyAsLong(cell.copyRow()));
-      highestPicked = Math.max(highestPicked, pickedTimestamp);
+      long micros = schema.roundedDown(timestamps.applyAsLong(cell.copyRow()));
+      pickedTimestamp = schema.unit().atOrBefore(micros);
+      highestPicked = Math.max(highestPicked, micros);
       holdsUntimed = true;
     } else {
       pass(cell, cell.timestamp());
@@ -96,7 +98,7 @@ final class StagedCells {
     return rows;
   }
 
-  /** The highest that it has given, or -1. */
+  /** The highest that it has given, in microseconds, or -1. */
   long pickedTimestamp() {
     return highestPicked;
   }
@@ -114,7 +116,8 @@ final class StagedCells {
       throw new IllegalArgumentException("a family has been dropped during the load");
     }
     checkArgument(
-        schema.roundedDown(timestamp) == timestamp, "a timestamp is too fine for the table");
+        schema.unit() == TimestampUnit.MILLIS || schema.roundedDown(timestamp) == timestamp,
+        "a timestamp is too fine for the table");
     // With no limit on age too, since a loaded file keeps no lag for one that is given later.
     if (lagOfSender > 0 && cell.timestamp() != PackedCell.NO_TIMESTAMP) {
       throw new SenderBehindException(lagOfSender);
@@ -123,7 +126,7 @@ final class StagedCells {
     stored.readRow(in, cell.rowEnd() - cell.rowStart());
     stored.readColumn(CellType.PUT, family.id(), in, cell.qualifierEnd() - cell.rowEnd());
     stored.readValue(in, in.remaining());
-    stored.setVersion(schema.unit().atOrBefore(timestamp), 0, 0);
+    stored.setVersion(timestamp, 0, 0);
     stored.setLimitsVersion(cell.isPicked() ? StoredCell.PICKED : 0, family.limitsVersion());
     sink.accept(stored);
   }

@@ -26,6 +26,7 @@ import io.refloat.shard.model.FileRef;
 import io.refloat.shard.model.LoadTimestamp;
 import io.refloat.shard.model.Schema;
 import io.refloat.shard.model.SenderBehindException;
+import io.refloat.shard.model.TimestampUnit;
 import io.refloat.storage.SharedStorage;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StoragePath;
@@ -174,6 +175,11 @@ public final class StagedFileService {
       var times = new StagedCells.Times(timestamps::of, now, request.getWallMicros());
       // The load is judged by its own schema, of which this server may not have heard yet.
       Schema schema = ControlWire.decodeSchema(load.getSchema(), clock.expiry());
+      if (request.getInMillis() != (schema.unit() == TimestampUnit.MILLIS)) {
+        throw Status.INVALID_ARGUMENT
+            .withDescription("a load into a table of any milliseconds needs a newer client")
+            .asRuntimeException();
+      }
       return new StagedFileWriter(storage, path, schema, hosted.range(), times, timestamps);
     } catch (RuntimeException e) {
       room.release();

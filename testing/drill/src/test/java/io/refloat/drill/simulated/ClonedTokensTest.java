@@ -3,15 +3,11 @@ package io.refloat.drill.simulated;
 import static com.google.protobuf.ByteString.copyFromUtf8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.refloat.client.ClientOptions;
 import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.RowChange;
 import io.refloat.environment.ClusterVersion;
-import io.refloat.simulation.SimulatedNode;
-import io.refloat.storage.memory.MemoryStorage;
-import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -30,7 +26,7 @@ class ClonedTokensTest {
   private static void assertACloneTakesTheWrite(ClusterVersion version) {
     PlainCluster.run(
         cluster -> {
-          RefloatClient client = startAnewAt(version, cluster);
+          RefloatClient client = cluster.startAnewAt(version);
           client
               .admin()
               .run(OperationRequest.createTable("t", List.of(Family.named("f")), List.of()));
@@ -46,21 +42,6 @@ class ClonedTokensTest {
               .as("the clone's value")
               .hasValue("new");
         });
-  }
-
-  private static RefloatClient startAnewAt(ClusterVersion version, PlainCluster cluster)
-      throws InterruptedException {
-    cluster.liveServers().forEach(cluster::kill);
-    cluster.kill(PlainCluster.COORDINATOR.host());
-    var storage = new MemoryStorage(cluster.simulation.node("other-storage"));
-    cluster.startCoordinator(storage, it -> it.withFirstVersion(version));
-    cluster.simulation.driver().sleep(Duration.ofSeconds(5));
-    cluster.kill(PlainCluster.COORDINATOR.host());
-    cluster.startCoordinator(storage, it -> it);
-    cluster.startServer("other-server", storage);
-    SimulatedNode node = cluster.simulation.node("gateway");
-    return RefloatClient.connect(
-        List.of(PlainCluster.COORDINATOR), ClientOptions.DEFAULT, node.network(), node);
   }
 
   private static RowChange put(String value) {

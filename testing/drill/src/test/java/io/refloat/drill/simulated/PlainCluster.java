@@ -11,6 +11,7 @@ import io.refloat.client.Table;
 import io.refloat.coordinator.Coordinator;
 import io.refloat.coordinator.CoordinatorSettings;
 import io.refloat.coordinator.balancing.BalancerSettings;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.admin.ClusterStatus;
 import io.refloat.protocol.admin.ServerLocation;
@@ -119,6 +120,20 @@ final class PlainCluster {
           connections.put(name, own);
           StorageServer.start(settings, node, node.network(), own);
         });
+  }
+
+  /** Replaces the cluster by an empty one of one server, and returns a client of that. */
+  RefloatClient startAnewAt(ClusterVersion version) throws InterruptedException {
+    liveServers().forEach(this::kill);
+    kill(COORDINATOR.host());
+    var other = new MemoryStorage(simulation.node("other-storage"));
+    startCoordinator(other, it -> it.withFirstVersion(version));
+    simulation.driver().sleep(Duration.ofSeconds(5));
+    kill(COORDINATOR.host());
+    startCoordinator(other, it -> it);
+    startServer("other-server", other);
+    SimulatedNode node = simulation.node("gateway");
+    return RefloatClient.connect(List.of(COORDINATOR), ClientOptions.DEFAULT, node.network(), node);
   }
 
   void kill(String name) {

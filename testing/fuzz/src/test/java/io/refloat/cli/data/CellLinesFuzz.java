@@ -21,7 +21,9 @@ public final class CellLinesFuzz implements FuzzTarget {
   @Override
   public void decode(byte[] input) throws IOException {
     try {
-      var lines = new CellLines(new ByteArrayInputStream(input), Set.of("f"), Granularity.MICROS);
+      var lines =
+          new CellLines(
+              new ByteArrayInputStream(input), Set.of("f"), new TableTime(Granularity.MICROS));
       for (CellLines.Line line = lines.next(); line != null; line = lines.next()) {
         assertThat(line.row()).isNotEmpty();
       }
@@ -31,7 +33,9 @@ public final class CellLinesFuzz implements FuzzTarget {
     ByteString value = ByteString.copyFrom(input);
     byte[] printed = ("r\tf:\t" + Escapes.escape(value) + "\n").getBytes(UTF_8);
     CellLines.Line read =
-        new CellLines(new ByteArrayInputStream(printed), Set.of("f"), Granularity.MICROS).next();
+        new CellLines(
+                new ByteArrayInputStream(printed), Set.of("f"), new TableTime(Granularity.MICROS))
+            .next();
     assertThat(Objects.requireNonNull(read).value().toByteArray()).isEqualTo(input);
   }
 

@@ -7,7 +7,6 @@ import io.refloat.client.Cell;
 import io.refloat.client.RefloatException;
 import io.refloat.client.RowChange;
 import io.refloat.protocol.Limits;
-import io.refloat.protocol.table.Granularity;
 import io.refloat.protocol.text.TextLines;
 import java.io.IOException;
 import java.io.InputStream;
@@ -31,22 +30,23 @@ final class CellLines {
 
   private final TextLines lines;
   private final Set<String> families;
-  private final Granularity granularity;
+  private final TableTime time;
 
+  /** Its timestamp is in the unit that {@link TableTime} gives requests. */
   record Line(
       ByteString row,
       String family,
       ByteString qualifier,
       ByteString value,
-      OptionalLong micros,
+      OptionalLong timestamp,
       boolean picked) {
     int bytes() {
       return row.size() + family.length() + qualifier.size() + value.size();
     }
 
     void addTo(BulkLoad load) {
-      if (micros.isPresent()) {
-        load.put(row, new Cell(family, qualifier, micros.getAsLong(), value, picked));
+      if (timestamp.isPresent()) {
+        load.put(row, new Cell(family, qualifier, timestamp.getAsLong(), value, picked));
       } else {
         load.put(row, family, qualifier, value);
       }
@@ -54,18 +54,23 @@ final class CellLines {
 
     RowChange addTo(RowChange change) {
       if (picked) {
-        return change.putPicked(family, qualifier, micros.getAsLong(), value);
+        return change.putPicked(family, qualifier, timestamp.getAsLong(), value);
       }
-      return micros.isPresent()
-          ? change.put(family, qualifier, micros.getAsLong(), value)
+      return timestamp.isPresent()
+          ? change.put(family, qualifier, timestamp.getAsLong(), value)
           : change.put(family, qualifier, value);
     }
   }
 
-  CellLines(InputStream in, Set<String> families, Granularity granularity) {
+  CellLines(InputStream in, Set<String> families, TableTime time) {
     this.lines = new TextLines(in, MAX_LINE_BYTES);
     this.families = families;
-    this.granularity = granularity;
+    this.time = time;
+  }
+
+  /** An empty change, to which lines of this row can be added. */
+  RowChange changeOf(ByteString row) {
+    return time.applyTo(RowChange.of(row));
   }
 
   /** Null at the end. Throws {@link TextLines.BadLineException}. */
@@ -114,18 +119,15 @@ final class CellLines {
             family,
             Escapes.argument(fields[1].substring(colon + 1)),
             Escapes.argument(fields[2]),
-            timed
-                ? OptionalLong.of(
-                    RowChange.checkedTimestamp(microsOf(fields[3], picked), granularity))
-                : OptionalLong.empty(),
+            timed ? OptionalLong.of(timestampOf(fields[3], picked)) : OptionalLong.empty(),
             picked);
     RowChange.checkCell(line.row(), line.qualifier(), line.value());
     return line;
   }
 
-  private static long microsOf(String field, boolean picked) {
+  private long timestampOf(String field, boolean picked) {
     try {
-      return Long.parseLong(field.substring(1, field.length() - (picked ? PICKED.length() : 0)));
+      return time.parseMicros(field.substring(1, field.length() - (picked ? PICKED.length() : 0)));
     } catch (NumberFormatException e) {
       throw new IllegalArgumentException("a timestamp must be @ and a number of microseconds", e);
     }

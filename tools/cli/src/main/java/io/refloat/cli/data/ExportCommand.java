@@ -85,7 +85,10 @@ public final class ExportCommand extends ClientCommand {
       try {
         cells =
             exportAll(
-                client.table(clone), admin.shards(clone), Files.createDirectory(unfinished()));
+                client.table(clone),
+                TableTime.of(client, clone),
+                admin.shards(clone),
+                Files.createDirectory(unfinished()));
       } finally {
         admin.run(drop);
       }
@@ -119,14 +122,15 @@ public final class ExportCommand extends ClientCommand {
     }
   }
 
-  private long exportAll(Table table, List<ShardInfo> shards, Path to) throws InterruptedException {
+  private long exportAll(Table table, TableTime time, List<ShardInfo> shards, Path to)
+      throws InterruptedException {
     ExecutorService threads = Executors.newFixedThreadPool(jobs);
     try {
       var parts = new ExecutorCompletionService<Long>(threads);
       for (int i = 0; i < shards.size(); i++) {
         Scan scan = Scan.range(shards.get(i).start(), shards.get(i).end());
         Path file = to.resolve(String.format(Locale.ROOT, "part-%07d.tsv", i));
-        var _ = parts.submit(() -> export(table, scan, file));
+        var _ = parts.submit(() -> export(table, scan, time, file));
       }
       long cells = 0;
       for (int done = 0; done < shards.size(); done++) {
@@ -142,10 +146,10 @@ public final class ExportCommand extends ClientCommand {
     }
   }
 
-  private long export(Table table, Scan scan, Path path) throws IOException {
+  private long export(Table table, Scan scan, TableTime time, Path path) throws IOException {
     try (var file = new FileOutputStream(path.toFile())) {
       var out = new PrintStream(new BufferedOutputStream(file, 1 << 16), false, UTF_8);
-      long cells = reading.print(table, scan, new Output(out, System.err, false));
+      long cells = reading.print(table, scan, time, new Output(out, System.err, false));
       if (out.checkError()) {
         throw new IOException("cannot write " + path);
       }

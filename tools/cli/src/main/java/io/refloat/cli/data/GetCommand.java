@@ -3,6 +3,7 @@ package io.refloat.cli.data;
 import com.google.protobuf.ByteString;
 import io.refloat.client.Scan;
 import io.refloat.client.Table;
+import java.util.function.Supplier;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -15,8 +16,8 @@ public final class GetCommand extends RowCommand {
   @Mixin private Reading reading;
 
   @Override
-  void run(Table table, ByteString row) {
-    if (reading.print(table, Scan.row(row), output()) == 0 && !output().json()) {
+  void run(Table table, ByteString row, Supplier<TableTime> time) {
+    if (reading.print(table, Scan.row(row), time.get(), output()) == 0 && !output().json()) {
       output().note("(no cells)");
     }
   }

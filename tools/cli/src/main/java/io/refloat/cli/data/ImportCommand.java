@@ -72,6 +72,9 @@ public final class ImportCommand extends ClientCommand {
 
   private long loadFiles(RefloatClient client, TableInfo target) throws IOException {
     try (BulkLoad load = client.beginBulkLoad(table)) {
+      if (new TableTime(target.granularity()).inMillis()) {
+        load.inMillis();
+      }
       long cells = read(linesOf(System.in, target), "sorting", line -> line.addTo(load));
       load.onProgress(
           percent ->
@@ -114,7 +117,7 @@ public final class ImportCommand extends ClientCommand {
 
   private static CellLines linesOf(InputStream in, TableInfo target) {
     Set<String> families = target.families().stream().map(Family::name).collect(toSet());
-    return new CellLines(in, families, target.granularity());
+    return new CellLines(in, families, new TableTime(target.granularity()));
   }
 
   private long read(CellLines lines, String doing, Consumer<CellLines.Line> action)
@@ -152,7 +155,7 @@ public final class ImportCommand extends ClientCommand {
               && (line = lines.next()) != null;
           cells++) {
         if (!replaced.test(written + cells)) {
-          line.addTo(batch.computeIfAbsent(line.row(), RowChange::of));
+          line.addTo(batch.computeIfAbsent(line.row(), lines::changeOf));
           added++;
           bytes += line.bytes();
         }

@@ -3,11 +3,12 @@ package io.refloat.cli.data;
 import static com.google.protobuf.ByteString.copyFromUtf8;
 
 import com.google.protobuf.ByteString;
-import io.refloat.cli.frame.CommandFailure;
 import io.refloat.client.RowChange;
 import io.refloat.client.Table;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -32,19 +33,31 @@ public final class PutCommand extends RowCommand {
   @Option(names = "--if-absent", description = "Only if the cell holds nothing.")
   private boolean ifAbsent;
 
+  @Option(
+      names = "--at",
+      paramLabel = "TIME",
+      description = "The version's timestamp: " + TableTime.SYNTAX + ".")
+  private @Nullable String at;
+
+  @Mixin private ConditionOptions condition;
+
   @Override
-  void run(Table table, ByteString row) {
+  void run(Table table, ByteString row, Supplier<TableTime> time) {
     ColumnName name = ColumnName.parse(column);
     ByteString qualifier = name.requireQualifier();
-    RowChange change = RowChange.of(row).put(name.family(), qualifier, copyFromUtf8(value));
+    RowChange change = RowChange.of(row);
+    if (at == null) {
+      change.put(name.family(), qualifier, copyFromUtf8(value));
+    } else {
+      TableTime ofTable = time.get();
+      ofTable.applyTo(change).put(name.family(), qualifier, ofTable.parse(at), copyFromUtf8(value));
+    }
     if (expected != null) {
       change.onlyIf(name.family(), qualifier, copyFromUtf8(expected));
     }
     if (ifAbsent) {
       change.onlyIfAbsent(name.family(), qualifier);
     }
-    if (!table.write(change).applied()) {
-      throw new CommandFailure("the condition was not met, so nothing was written");
-    }
+    condition.write(table, change);
   }
 }

@@ -8,13 +8,13 @@ import io.refloat.cli.frame.CommandFailure;
 import io.refloat.cli.frame.Output;
 import io.refloat.client.Cell;
 import io.refloat.client.Cells;
+import io.refloat.client.ColumnTest;
 import io.refloat.client.Regex;
 import io.refloat.client.Row;
 import io.refloat.client.Scan;
 import io.refloat.client.Table;
 import java.io.PrintStream;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -53,6 +53,20 @@ final class Reading {
   private @Nullable String valueRegex;
 
   @Option(
+      names = "--where",
+      arity = "3",
+      paramLabel = TestText.LABEL,
+      hideParamSyntax = true,
+      description =
+          "Only the rows in which that column's newest value passes; may be repeated. "
+              + TestText.OPERATORS
+              + ".")
+  private List<String> tests = new ArrayList<>();
+
+  @Option(names = "--or-missing", description = "With --where: a column that holds nothing passes.")
+  private boolean orMissing;
+
+  @Option(
       names = "--cells-per-row",
       paramLabel = "N",
       description = "Only the first cells of each row.")
@@ -84,7 +98,7 @@ final class Reading {
       description = "Read rows of any size. One over 1 MB may then show only part of a change.")
   private boolean inPieces;
 
-  private record PrintedCell(String row, String column, String value, long timestampMicros) {}
+  private record PrintedCell(String row, String column, String value, BigInteger timestampMicros) {}
 
   private record PrintedKey(String row) {}
 
@@ -108,6 +122,9 @@ final class Reading {
     if (cellsPerRow != null) {
       cells = cells.firstCells(cellsPerRow);
     }
+    for (ColumnTest test : TestText.parse(tests, orMissing)) {
+      cells = cells.inRowsPassing(test);
+    }
     return keysOnly ? cells.keysOnly() : cells;
   }
 
@@ -115,18 +132,18 @@ final class Reading {
    * Prints cells as they come, and returns how many there were. Only a success ends the array, or
    * the last line.
    */
-  long print(Table table, Scan scan, Output output) {
+  long print(Table table, Scan scan, TableTime time, Output output) {
     long count = 0;
-    var lines = new TsvPrinter(versions != null);
+    var lines = new TsvPrinter(versions != null, time);
     boolean asTsv = isTsv(output);
-    for (Row row : table.scan((inPieces ? scan.inPieces() : scan).select(cells()))) {
+    for (Row row : table.scan((inPieces ? scan.inPieces() : scan).select(time.applyTo(cells())))) {
       String key = escape(row.key());
       PrintStream out = output.stream();
       for (Cell cell : row.cells()) {
         if (asTsv) {
           lines.print(key, cell, out);
         } else {
-          print(key, cell, count == 0, output);
+          print(key, cell, time, count == 0, output);
         }
         // A check flushes. After the first, an export that is killed cannot pass for an empty one.
         count++;
@@ -157,13 +174,13 @@ final class Reading {
     return tsv && !keysOnly && !output.json();
   }
 
-  private void print(String key, Cell cell, boolean isFirst, Output output) {
+  private void print(String key, Cell cell, TableTime time, boolean isFirst, Output output) {
     var printed =
         new PrintedCell(
             key,
             cell.family() + ":" + escape(cell.qualifier()),
             escape(cell.value()),
-            cell.timestampMicros());
+            new BigInteger(time.digitsOf(cell)));
     PrintStream out = output.stream();
     if (output.json()) {
       out.print(
@@ -171,10 +188,11 @@ final class Reading {
     } else if (keysOnly) {
       out.println(key);
     } else {
-      Instant time = Instant.EPOCH.plus(cell.timestampMicros(), ChronoUnit.MICROS);
+
       String value =
           looksLikeCounter(cell.value()) ? cell.counter() + " (counter)" : printed.value();
-      out.println(printed.row() + "  " + printed.column() + "  " + time + "  " + value);
+      out.println(
+          printed.row() + "  " + printed.column() + "  " + time.instantOf(cell) + "  " + value);
     }
   }
 

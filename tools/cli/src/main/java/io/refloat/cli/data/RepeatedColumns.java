@@ -48,7 +48,7 @@ final class RepeatedColumns implements Closeable {
   /** Takes the next line of the input. */
   void add(CellLines.Line line) {
     long number = lines++;
-    if (line.micros().isPresent()) {
+    if (line.timestamp().isPresent()) {
       return;
     }
     HashCode column =

@@ -5,6 +5,7 @@ import io.refloat.cli.frame.ClientCommand;
 import io.refloat.cli.frame.Escapes;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.Table;
+import java.util.function.Supplier;
 import picocli.CommandLine.Parameters;
 
 /** A command whose first two arguments name a row. */
@@ -19,10 +20,11 @@ abstract class RowCommand extends ClientCommand {
           "The row's key. Write keys and qualifiers as 'scan' prints them: \\\\ for a backslash, \\xNN for any byte.")
   private String row;
 
-  abstract void run(Table table, ByteString row);
+  /** {@code time} asks the coordinator. */
+  abstract void run(Table table, ByteString row, Supplier<TableTime> time);
 
   @Override
   protected final void run(RefloatClient client) {
-    run(client.table(table), Escapes.argument(row));
+    run(client.table(table), Escapes.argument(row), () -> TableTime.of(client, table));
   }
 }

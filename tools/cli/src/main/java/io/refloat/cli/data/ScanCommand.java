@@ -73,7 +73,11 @@ public final class ScanCommand extends ClientCommand {
       throw new CommandFailure("give either --prefix, or --start and --end");
     }
     Scan scan = Scan.range(argument(start), argument(end)).where(keys());
-    reading.print(client.table(table), (reverse ? scan.inReverse() : scan).limit(limit), output());
+    reading.print(
+        client.table(table),
+        (reverse ? scan.inReverse() : scan).limit(limit),
+        TableTime.of(client, table),
+        output());
   }
 
   @Override

@@ -19,6 +19,8 @@ final class TsvPrinter {
   /** Without them, an import would take the versions of a cell for one. */
   private final boolean withTimestamps;
 
+  private final TableTime time;
+
   /** Begins with {@code headBytes} of a newline and the last cell's key and family. */
   private ByteBuffer line = ByteBuffer.allocate(0);
 
@@ -27,7 +29,8 @@ final class TsvPrinter {
   private String key = "";
   private String family = "";
 
-  TsvPrinter(boolean withTimestamps) {
+  TsvPrinter(boolean withTimestamps, TableTime time) {
+    this.time = time;
     this.withTimestamps = withTimestamps;
   }
 
@@ -45,8 +48,7 @@ final class TsvPrinter {
     Escapes.escapeInto(line.put((byte) '\t'), cell.value());
     if (withTimestamps) {
       line.put(
-          ("\t@" + cell.timestampMicros() + (cell.picked() ? CellLines.PICKED : ""))
-              .getBytes(UTF_8));
+          ("\t@" + time.digitsOf(cell) + (cell.picked() ? CellLines.PICKED : "")).getBytes(UTF_8));
     }
     int from = isFirst ? 1 : 0;
     isFirst = false;

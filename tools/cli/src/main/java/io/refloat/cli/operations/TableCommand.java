@@ -81,14 +81,25 @@ public final class TableCommand {
             "Keep timestamps in whole milliseconds, as a table made through a gateway does. By default they have microseconds.")
     private boolean wholeMillis;
 
+    @Option(
+        names = "--any-millis",
+        description =
+            "The same, but any 63-bit number of milliseconds is a timestamp, as in HBase.")
+    private boolean anyMillis;
+
+    private Granularity granularity() {
+      return anyMillis
+          ? Granularity.ANY_MILLIS
+          : wholeMillis ? Granularity.MILLIS : Granularity.MICROS;
+    }
+
     @Mixin private SettingOptions settings;
 
     @Override
     OperationRequest request(String table, Admin admin) {
       List<Family> parsed = families.stream().map(FamilyText::parse).toList();
       return settings.addTo(
-          OperationRequest.createTable(
-              table, parsed, splitKeys(), wholeMillis ? Granularity.MILLIS : Granularity.MICROS));
+          OperationRequest.createTable(table, parsed, splitKeys(), granularity()));
     }
 
     @Override

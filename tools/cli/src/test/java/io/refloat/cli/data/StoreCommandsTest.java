@@ -806,6 +806,67 @@ class StoreCommandsTest {
     succeed("table drop lopsided --yes --purge");
   }
 
+  @Test
+  void versionsAreDeletedByTheirTimestamps() {
+    succeed("table create dated --family m,versions=9");
+    for (int second = 1; second <= 6; second++) {
+      succeed("put dated r m:q v%d --at %d000ms".formatted(second, second));
+    }
+    succeed("put dated r m:later v --at 2999-01-01T00:00:00Z");
+
+    succeed("delete dated r m:q --newest");
+    succeed("delete dated r m --at 1970-01-01T00:00:04Z");
+    succeed("delete dated r --from 1000001 --through 2000000");
+
+    assertThat(succeed("get dated r --column m:q --versions 9 --tsv").out())
+        .contains("v5\t@5000000\n", "v3\t@3000000\n", "v1\t@1000000\n")
+        .doesNotContain("v6", "v4", "v2");
+    succeed("delete dated r --through now");
+    assertThat(succeed("get dated r").out()).hasLineCount(1).contains("m:later  2999-01-01");
+    fail("delete dated r --at yesterday", "no timestamp");
+    fail("delete dated r --from 5 --through 4", "not a range of time");
+    fail("delete dated r m --newest", "FAMILY:QUALIFIER");
+    fail("delete dated r m:q --newest --at 5", "only one of");
+  }
+
+  @Test
+  void rowsAreChosenAndChangedByATestOfAColumn() {
+    succeed("table create tested --family m");
+    importInto("tested", "a\tm:n\t3\nb\tm:n\t5\nc\tm:n\t7\nd\tm:other\tv\n");
+
+    assertThat(succeed("scan tested --keys-only --where m:n > 3 --where m:n != 7").out())
+        .isEqualTo("b\n");
+    assertThat(succeed("scan tested --keys-only --where m:n <= 3 --or-missing").out())
+        .isEqualTo("a\nd\n");
+    assertThat(succeed("append tested a m:n x --print --if m:n < 4").out()).isEqualTo("3x\n");
+    fail("delete tested b --if m:n >= 6", "was not met");
+    fail("scan tested --where m:n ~ 3", "OP is one of");
+    fail("scan tested --where typo:n = 3", "no family 'typo'");
+  }
+
+  @Test
+  void theHighestTimestampsOfAnyMillisecondsSurviveACopy() {
+    String highest = "@" + Long.MAX_VALUE + "000";
+    for (String table : List.of("reversed", "reversed-copy", "reversed-load")) {
+      succeed("table create " + table + " --family m,versions=3 --any-millis");
+    }
+    succeed("put reversed r m:q last --at " + Long.MAX_VALUE + "ms");
+    succeed("put reversed r m:q first --at 0");
+    succeed("put reversed r m:q now");
+
+    String lines = succeed("scan reversed --tsv --versions 3").out();
+
+    assertThat(lines)
+        .contains("last\t" + highest + "\n", "first\t@0\n")
+        .containsPattern("now\t@[0-9]{13}000s\n");
+    assertThat(importInto("reversed-copy", lines).exitCode()).isZero();
+    assertThat(importInto("reversed-load --bulk", lines).exitCode()).isZero();
+    assertThat(succeed("scan reversed-copy --tsv --versions 3").out()).isEqualTo(lines);
+    assertThat(succeed("scan reversed-load --tsv --versions 3").out()).isEqualTo(lines);
+    assertThat(succeed("get reversed r").out()).contains("+292278994-08-17");
+    fail("put reversed r m:q v --at 1500", "multiple of 1000");
+  }
+
   private static Invocation importInto(String table, String lines) {
     return importInto(table, lines.getBytes(UTF_8));
   }

@@ -1,0 +1,106 @@
+package io.refloat.shard;
+
+import static io.refloat.shard.fixture.Words.bytes;
+import static io.refloat.shard.fixture.Words.put;
+import static io.refloat.shard.fixture.Words.putAt;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.refloat.shard.budget.MemoryBudget;
+import io.refloat.shard.budget.MemoryMeter;
+import io.refloat.shard.file.ReadScope;
+import io.refloat.shard.fixture.HostedShard;
+import io.refloat.shard.fixture.ShardRecord;
+import io.refloat.shard.fixture.TestCluster;
+import io.refloat.shard.fixture.Words;
+import io.refloat.shard.model.FamilySpec;
+import io.refloat.shard.model.Mutation;
+import io.refloat.shard.model.TimeRange;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+/** What {@link ModelTest} cannot show of deletes by time: the cases to read, and what they cost. */
+class DeletesByTimeTest {
+  private static final FamilySpec UNLIMITED = new FamilySpec(7, "u", Integer.MAX_VALUE, 0);
+
+  private final TestCluster cluster = new TestCluster();
+  private final HostedShard shard = cluster.openEmpty();
+
+  @Test
+  void aVersionThatWasPastTheLimitDoesNotTakeThePlaceOfADeletedOne() throws InterruptedException {
+    for (int timestamp = 1; timestamp <= 4; timestamp++) {
+      shard.write("r", putAt("f:q", "v" + timestamp, timestamp));
+      shard.flush();
+    }
+
+    shard.write("r", new Mutation.DeleteTimes("f", null, TimeRange.at(3)));
+
+    assertThat(shard.read("r")).containsExactly("f:q=v4", "f:q=v2");
+    shard.write("r", putAt("f:q", "again", 1));
+    assertThat(shard.read("r")).containsExactly("f:q=v4", "f:q=v2", "f:q=again");
+  }
+
+  @Test
+  void aDeleteThroughNowSparesTheFutureAndLaterPuts() {
+    shard.write("r", put("f:q", "now"), putAt("f:q", "future", TestCluster.START_MICROS + 1_000));
+
+    shard.write("r", new Mutation.DeleteTimes(null, null, null));
+    shard.write("r", putAt("f:q", "later", 5));
+
+    assertThat(shard.read("r")).containsExactly("f:q=future", "f:q=later");
+  }
+
+  @Test
+  void aDeleteReadsNothingIfItSparesNoOlderVersionOrThereIsNoLimit() throws InterruptedException {
+    cluster.alter(TestCluster.F, UNLIMITED);
+    shard.write("r", putAt("f:q", "v", 5), putAt("u:q", "v", 5), putAt("u:q", "kept", 9));
+    ShardRecord files = shard.close();
+    cluster.replaceCache(0);
+    HostedShard cold = cluster.open(files);
+    cold.write("other", put("f:q", "v"));
+    AtomicInteger reads = cluster.countReads();
+
+    cold.write(
+        "r",
+        new Mutation.DeleteTimes("f", null, new TimeRange(0, 6)),
+        new Mutation.DeleteTimes("u", bytes("q"), TimeRange.at(5)));
+
+    assertThat(reads).hasValue(0);
+    assertThat(cold.read("r")).containsExactly("u:q=kept");
+  }
+
+  @Test
+  void theEditIsSmallHoweverManyVersionsAndColumnsThereAre() {
+    cluster.alter(new FamilySpec(1, "f", 100_000, 0));
+    for (int i = 0; i < 50_000; i++) {
+      shard.write("r", putAt("f:deep", "v", i), putAt("f:" + i, "v", 7));
+    }
+
+    shard.write("r", new Mutation.DeleteTimes(null, null, TimeRange.at(7)));
+
+    assertThat(shard.log().getLast()).hasSizeLessThan(100);
+    assertThat(shard.read("r")).hasSize(1_000).containsOnly("f:deep=v");
+  }
+
+  @Test
+  void aFlushKeepsOneOfManyTombstonesThatCoverEachOther() throws InterruptedException {
+    shard.write("r", putAt("f:q", "future", Long.MAX_VALUE));
+    shard.flush();
+    for (int i = 0; i < 20_000; i++) {
+      shard.write("r", put("f:q", "v"));
+      shard.write("r", new Mutation.DeleteTimes(null, null, null));
+    }
+    for (int i = 0; i < 200 && !shard.shard().needsFlushForReads(); i++) {
+      assertThat(shard.read("r")).containsExactly("f:q=future");
+    }
+    assertThat(shard.shard().needsFlushForReads()).isTrue();
+
+    shard.flush();
+
+    try (var meter = MemoryMeter.unlimited(shard.budget(), MemoryBudget.Use.READ)) {
+      ReadScope scope = ReadScope.waiting(meter);
+      assertThat(shard.shard().get(bytes("r"), Words.EVERYTHING, 1 << 20, scope).cells())
+          .hasSize(1);
+      assertThat(scope.cellsExamined()).isLessThan(5);
+    }
+  }
+}
