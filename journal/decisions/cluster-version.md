@@ -38,7 +38,9 @@ A request's unknown fields are refused wherever they could change its meaning. T
 A cluster that no server has ever joined begins at the newest version, or it would lack every new feature until somebody finalized it. The first attempt announced that as a finalizing does, with surveys until every node had heard.
 Nobody waits for that, and it hung a test whose servers answer no survey. Now each term just passes the recorded version on to storage.
 
-**Left open.** Storage runs at 5 until the first coordinator is active, so no build can drop that version. Gateways are not surveyed.
+[A later decision](running-at-one-version.md) has new storage begin at the newest too.
+
+**Left open.** Gateways are not surveyed.
 
 ## Trials with real builds
 

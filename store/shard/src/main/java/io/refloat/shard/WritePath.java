@@ -63,7 +63,6 @@ final class WritePath {
   /** Some tens of microseconds. */
   private static final int SPINS = 2_000;
 
-  private final ShardContext context;
   private final ShardHost host;
   private final Epoch epoch;
   private final KeyRange range;
@@ -95,7 +94,7 @@ final class WritePath {
       ReadPath contents,
       InFlightEdits inFlight,
       WriteHistory history) {
-    this.context = context;
+
     this.host = host;
     this.epoch = opening.epoch();
     this.range = opening.range();

@@ -36,7 +36,7 @@ final class FenceCalls {
   private static final int REVOKES_PER_CALL = 1_000;
 
   private final NodeDirectory nodes;
-  private final NamespaceClient names;
+
   private final RequestBatcher<EndLogsRequest.Part, EntryReply> commands;
   private final RequestBatcher<String, EntryReply> lookups;
   private final Map<String, RequestBatcher<RevokeRequest, RevokeReply>> revokes =
@@ -44,7 +44,7 @@ final class FenceCalls {
 
   FenceCalls(NodeDirectory nodes, NamespaceClient names) {
     this.nodes = nodes;
-    this.names = names;
+
     this.lookups =
         new RequestBatcher<>(
             nodes.environment(),
