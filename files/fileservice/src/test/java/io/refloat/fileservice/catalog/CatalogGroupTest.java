@@ -158,7 +158,7 @@ class CatalogGroupTest {
 
   @Test
   void aChangeThatTakesLongerThanOneTryIsAnswered() {
-    var leading = LocateReply.newBuilder().setLeading(true).setCatalog(1).setFormat(5).build();
+    var leading = LocateReply.newBuilder().setLeading(true).setCatalog(1).setFormat(10).build();
     var done = OutcomeReply.newBuilder().setOutcome(Outcome.OK).build();
     var routes =
         new Routes()

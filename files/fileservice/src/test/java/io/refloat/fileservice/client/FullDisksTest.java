@@ -45,7 +45,11 @@ class FullDisksTest extends FaultScenario {
     IntStream.range(0, 10).forEach(i -> write(storage, "file-" + i, 1000));
 
     assertThat(storage.space().level()).isEqualTo(Level.AVAILABLE);
-    assertThat(full).allSatisfy(node -> assertThat(node.disk().bytesWritten()).isZero());
+    // A full node may still keep a note about a log that lies elsewhere.
+    assertThat(full).allSatisfy(node -> assertThat(node.disk().bytesWritten()).isLessThan(500));
+    assertThat(service.lookUp(PATH).getLog().getSegmentsList())
+        .flatMap(segment -> segment.getCopiesList())
+        .noneMatch(copy -> full.stream().anyMatch(node -> node.name().equals(copy.getNode())));
   }
 
   /** A segment of two copies cannot be sealed once both nodes have restarted and one is lost. */
