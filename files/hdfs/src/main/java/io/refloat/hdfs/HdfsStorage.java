@@ -12,6 +12,7 @@ import io.refloat.hdfs.names.GenerationCounters;
 import io.refloat.hdfs.names.HdfsCall;
 import io.refloat.hdfs.names.HdfsTree;
 import io.refloat.hdfs.names.InodeLocator;
+import io.refloat.hdfs.names.LeaseLimit;
 import io.refloat.hdfs.names.NameListing;
 import io.refloat.hdfs.names.StoreRoot;
 import io.refloat.storage.FencedLog;
@@ -67,6 +68,8 @@ public final class HdfsStorage implements SharedStorage {
   private final StartupCheck startupCheck;
   private final Thread tidier;
   private final Thread rackWatcher;
+  private final LeaseWatch leases;
+  private final Thread leaseWatcher;
   private volatile boolean closed;
 
   /**
@@ -94,6 +97,12 @@ public final class HdfsStorage implements SharedStorage {
     this.recovery = new SegmentRecovery(root, environment, THREADS);
     this.startupCheck =
         new StartupCheck(root, folder, new TrialFence(root, recovery, environment, THREADS));
+    this.leases =
+        new LeaseWatch(
+            new LeaseLimit(tree, address, folder),
+            environment,
+            () -> writers.forEach(HdfsLogWriter::close));
+    this.leaseWatcher = environment.start("hdfs-leases", leases::watchUntilInterrupted);
     this.tidier = environment.start("hdfs-tidier", this::tidyUntilInterrupted);
     this.rackWatcher = environment.start("hdfs-racks", this::watchRacksUntilInterrupted);
   }
@@ -133,6 +142,7 @@ public final class HdfsStorage implements SharedStorage {
     HdfsCall<Optional<LogDirectory>> create =
         () -> {
           startupCheck.requireSightOfFullDisks();
+          leases.requireLimitKept();
           return LogDirectory.create(root, path, false);
         };
     LogDirectory directory =
@@ -222,6 +232,7 @@ public final class HdfsStorage implements SharedStorage {
     closed = true;
     tidier.interrupt();
     rackWatcher.interrupt();
+    leaseWatcher.interrupt();
     space.close();
     writers.forEach(HdfsLogWriter::close);
     var stopped = writers.stream().map(HdfsLogWriter::stopped).toArray(CompletableFuture[]::new);

@@ -88,9 +88,13 @@ final class TestHdfs implements AutoCloseable {
 
   /** A client that looks for the NameNode's settings at this port. */
   SharedStorage connectKnowingWebPort(int port) {
+    return connectKnowingWebPort(port, Environment.system());
+  }
+
+  SharedStorage connectKnowingWebPort(int port, Environment environment) {
     Configuration configuration = ClientConfiguration.load();
     configuration.set("dfs.namenode.http-address", "0.0.0.0:" + port);
-    return new HdfsStorage(address, configuration, Environment.system());
+    return new HdfsStorage(address, configuration, environment);
   }
 
   int webPort() {
@@ -342,6 +346,15 @@ final class TestHdfs implements AutoCloseable {
     nameNode.stop();
     nameNode = LocalDaemons.startNameNode(daemon("name-node", address.getPort(), nameNodeSettings));
     start(stoppedDataNodes);
+  }
+
+  /** It keeps its web port. */
+  void restartNameNodeWith(Map<String, String> changed) throws IOException {
+    var settings = new HashMap<>(nameNodeSettings);
+    settings.putAll(changed);
+    settings.put("dfs.namenode.http-address", "127.0.0.1:" + webPort());
+    nameNode.stop();
+    nameNode = LocalDaemons.startNameNode(daemon("name-node", address.getPort(), settings));
   }
 
   private void awaitServing() {

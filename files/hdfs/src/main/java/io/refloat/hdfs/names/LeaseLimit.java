@@ -49,6 +49,23 @@ public record LeaseLimit(HdfsTree tree, URI address, String folder) {
     }
   }
 
+  /**
+   * Asks again, for a process that has started. Fails if the limit has been lowered, and is false
+   * if some NameNode does not tell.
+   */
+  public boolean confirm() throws IOException {
+    boolean isSure = true;
+    for (InetSocketAddress nameNode :
+        tree.stat(RECORD).isPresent() ? List.<InetSocketAddress>of() : nameNodes()) {
+      try {
+        requireOf(nameNode);
+      } catch (CannotTell _) {
+        isSure = false;
+      }
+    }
+    return isSure;
+  }
+
   private Collection<InetSocketAddress> nameNodes() {
     Map<String, InetSocketAddress> pair =
         DFSUtilClient.getHaNnRpcAddresses(tree.configuration()).get(address.getHost());
@@ -71,7 +88,7 @@ public record LeaseLimit(HdfsTree tree, URI address, String folder) {
       throw unknown(page, "it shows no number");
     }
     if (Long.parseLong(value.group(1)) < LEAST.toSeconds()) {
-      throw new IOException(
+      throw new TooLow(
           ("the NameNode %s closes a dead writer's log after %s s, which can lose acknowledged"
                   + " writes. Set %s to 315360000 in its hdfs-site.xml, and restart it")
               .formatted(nameNode.getHostString(), value.group(1), SETTING));
@@ -86,6 +103,15 @@ public record LeaseLimit(HdfsTree tree, URI address, String folder) {
         ("cannot learn a setting that keeps acknowledged writes from %s: %s. If every NameNode has"
                 + " %s at a year or more in its hdfs-site.xml, say so with 'hdfs dfs -mkdir -p %s'")
             .formatted(page, why, SETTING, folder + RECORD));
+  }
+
+  /** A NameNode has said so itself. */
+  public static final class TooLow extends IOException {
+    private static final long serialVersionUID = 1;
+
+    private TooLow(String message) {
+      super(message);
+    }
   }
 
   private static final class CannotTell extends IOException {
