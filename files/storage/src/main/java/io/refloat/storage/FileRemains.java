@@ -7,6 +7,11 @@ import java.util.List;
  * bytes of {@code file} from {@code start} up to but not including {@code end}.
  */
 public record FileRemains(FileReader file, long start, long end) {
+  /** Whether all of those bytes are left. */
+  public static boolean cover(List<FileRemains> remains, long from, long to) {
+    return remains.stream().anyMatch(it -> it.start <= from && to <= it.end);
+  }
+
   public static List<FileRemains> allOf(FileReader file) {
     return List.of(new FileRemains(file, 0, file.length()));
   }

@@ -3,12 +3,16 @@ package io.refloat.shard;
 import io.refloat.shard.cells.CellCursor;
 import io.refloat.shard.cells.StoredCell;
 import io.refloat.shard.compaction.CompactionScope;
+import io.refloat.shard.file.FileLayout;
 import io.refloat.shard.file.LoadedCursor;
 import io.refloat.shard.file.SalvagedCells;
+import io.refloat.shard.file.SalvagedCells.Place;
+import io.refloat.shard.file.SalvagedCells.Shape;
 import io.refloat.shard.file.SortedFile;
 import io.refloat.shard.file.WriteHistorySnapshot;
 import io.refloat.shard.model.FileRef;
 import io.refloat.shard.model.KeyRange;
+import io.refloat.shard.model.LostRuns;
 import io.refloat.shard.model.ReplaySource;
 import io.refloat.storage.FileRemains;
 import io.refloat.storage.SharedStorage;
@@ -37,8 +41,11 @@ record Salvage(SharedStorage storage, ShardHost host, FileMaker files, BooleanSu
   }
 
   private List<SortedFile> copy(FileRef ref, List<FileRemains> remains) {
+    List<Place> whole =
+        remains.stream().limit(1).map(it -> new Place(0, it.file().length())).toList();
+    var shape = new Shape(false, whole, FileLayout.small(files.blockBytes()));
     var sound =
-        SalvagedCells.in(ref.path(), remains, false, it -> isIn(ref.range(), it), this::read);
+        SalvagedCells.in(ref.path(), remains, shape, it -> isIn(ref.range(), it), this::read);
     Iterator<WriteHistorySnapshot> left = sound.checkpoints(_ -> true);
     boolean hasCheckpoint = left.hasNext();
     List<CellCursor> cursors =
@@ -62,12 +69,12 @@ record Salvage(SharedStorage storage, ShardHost host, FileMaker files, BooleanSu
         .lostRuns()
         .remains()
         .forEach(
-            (path, remains) -> {
+            (path, left) -> {
               var sound =
                   SalvagedCells.in(
                       path,
-                      remains,
-                      true,
+                      left.stretches(),
+                      new Shape(true, placesOf(left), FileLayout.small(files.blockBytes())),
                       it -> it.epoch() == epoch && it.counter() > flushed && isIn(range, it),
                       this::read);
               sound
@@ -86,6 +93,12 @@ record Salvage(SharedStorage storage, ShardHost host, FileMaker files, BooleanSu
           "a file node is back, so lost runs are copied again");
     }
     return written;
+  }
+
+  private static List<Place> placesOf(LostRuns.File file) {
+    return file.runs().entrySet().stream()
+        .map(it -> new Place(it.getKey(), it.getKey() + it.getValue()))
+        .toList();
   }
 
   private static boolean isIn(KeyRange range, StoredCell cell) {

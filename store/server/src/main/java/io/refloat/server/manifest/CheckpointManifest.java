@@ -9,6 +9,7 @@ import io.refloat.shard.model.CorruptDataException;
 import io.refloat.shard.model.Epoch;
 import io.refloat.shard.model.RunOutline;
 import io.refloat.storage.FileReader;
+import io.refloat.storage.FileRemains;
 import io.refloat.storage.Locator;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -60,15 +61,19 @@ public record CheckpointManifest(
     return ByteBuffer.allocate(TRAILER_BYTES).putInt(bytes).putLong(MARK).flip();
   }
 
-  /** Empty if an earlier release wrote the file, with no trailer. */
-  public static Optional<CheckpointManifest> atEndOf(FileReader file) {
+  /** Empty if it is lost, or an earlier release wrote the file, with no trailer. */
+  public static Optional<CheckpointManifest> atEndOf(List<FileRemains> remains) {
+    if (remains.isEmpty()) {
+      return Optional.empty();
+    }
+    FileReader file = remains.getFirst().file();
     long end = file.length() - TRAILER_BYTES;
-    if (end < 0) {
+    if (!FileRemains.cover(remains, end, file.length())) {
       return Optional.empty();
     }
     ByteBuffer trailer = file.read(end, TRAILER_BYTES);
     int bytes = trailer.getInt();
-    return trailer.getLong() == MARK
+    return trailer.getLong() == MARK && FileRemains.cover(remains, end - bytes, end)
         ? Optional.of(decode(file.read(end - bytes, bytes)))
         : Optional.empty();
   }

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.Lock;
@@ -43,7 +44,7 @@ public final class CheckpointReader {
   // The lock guards the rest. A file that has a locator is opened without a call to anyone.
   private final Lock lock = new ReentrantLock();
   private final Map<Long, FileReader> opened = new HashMap<>();
-  private final Map<StoragePath, List<FileRemains>> remains = new LinkedHashMap<>();
+  private final Map<StoragePath, LostRuns.File> remains = new LinkedHashMap<>();
   private Set<String> silentNodes = Set.of();
   private @Nullable CheckpointManifest manifest;
 
@@ -117,11 +118,22 @@ public final class CheckpointReader {
         remains.clear();
         silentNodes = storage.silentNodes();
       }
-      files.forEach(file -> remains.computeIfAbsent(pathOf(file), storage::salvageFile));
+      files.forEach(file -> remains.computeIfAbsent(pathOf(file), _ -> salvage(file)));
       return new LostRuns(new LinkedHashMap<>(remains), silentNodes);
     } finally {
       lock.unlock();
     }
+  }
+
+  private LostRuns.File salvage(long file) {
+    List<FileRemains> stretches = storage.salvageFile(pathOf(file));
+    var runs = new TreeMap<Long, Long>();
+    CheckpointManifest.atEndOf(stretches).stream()
+        .flatMap(it -> it.epochs().values().stream())
+        .flatMap(listing -> listing.runs().stream())
+        .filter(run -> run.file() == file)
+        .forEach(run -> runs.put(run.offset(), (long) run.outline().bytes()));
+    return new LostRuns.File(stretches, runs);
   }
 
   /**
@@ -166,7 +178,7 @@ public final class CheckpointReader {
       if (number == place.file()) {
         manifests.add(readLast());
       } else {
-        CheckpointManifest.atEndOf(file).ifPresent(manifests::add);
+        CheckpointManifest.atEndOf(FileRemains.allOf(file)).ifPresent(manifests::add);
       }
     }
     return CheckpointManifest.ofRunsIn(Set.copyOf(files), manifests);

@@ -4,6 +4,8 @@ import io.refloat.shard.cells.ByteReader;
 import io.refloat.shard.model.CorruptDataException;
 import io.refloat.storage.FileRemains;
 import java.nio.ByteBuffer;
+import java.util.OptionalLong;
+import java.util.TreeSet;
 import java.util.function.LongConsumer;
 import net.jpountz.lz4.LZ4Exception;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,11 @@ final class BlockSearch {
   /** Above what any writer makes. */
   private static final int LARGEST_BLOCK_BYTES = 64 << 20;
 
+  /**
+   * Of a block that has keys or values, with slack. Only format 1, which has no chunks, is over.
+   */
+  private static final int LONGEST_STORED_BYTES = 512 << 10;
+
   private static final int SHORTEST_MATCH = 4;
   private static final int LENGTH_GOES_ON = 15;
 
@@ -29,7 +36,7 @@ final class BlockSearch {
   record End(Footer footer) implements Found {}
 
   enum Nothing implements Found {
-    /** It may be a block or a footer, of which the rest is lost. */
+    /** It may be a block, of which the rest is lost. */
     CUT_SHORT,
     OTHER_BYTES
   }
@@ -46,14 +53,39 @@ final class BlockSearch {
     this.onRead = onRead;
   }
 
+  /** A block comes first, since one can be made to begin as a footer does, but not the reverse. */
   Found at(long offset) {
-    Footer footer = footerAt(offset);
-    if (footer != null) {
-      return new End(footer);
-    }
     Found found = blockAt(offset);
-    boolean nearGap = remains.end() - offset < Footer.BYTES;
-    return nearGap && found instanceof Nothing ? Nothing.CUT_SHORT : found;
+    Footer footer = found == Nothing.OTHER_BYTES ? footerAt(offset) : null;
+    return footer != null ? new End(footer) : found;
+  }
+
+  /**
+   * A place at which a block is sure to begin, if one can be found before {@code limit} with no
+   * index. Some true block begins within any {@link #LONGEST_STORED_BYTES}, so the chains of blocks
+   * from all places in there include the true one, and where they have all met or ended is on it.
+   */
+  OptionalLong boundaryWithin(long from, long limit) {
+    long earliest = from + LONGEST_STORED_BYTES;
+    // Nearer to a gap, the true chain may be one of those that have ended.
+    long latest = Math.min(limit, remains.end() - LONGEST_STORED_BYTES);
+    var chains = new TreeSet<Long>();
+    for (long offset = from; offset < earliest && earliest < latest; offset++) {
+      chains.remove(offset);
+      endOf(offset).ifPresent(chains::add);
+    }
+    while (chains.size() > 1 && chains.first() < latest) {
+      endOf(chains.removeFirst()).ifPresent(chains::add);
+    }
+    return chains.stream().mapToLong(it -> it).filter(it -> it < latest).findFirst();
+  }
+
+  private OptionalLong endOf(long offset) {
+    return switch (at(offset)) {
+      case Block block -> OptionalLong.of(block.extent().end());
+      case End _ -> OptionalLong.of(offset + Footer.BYTES);
+      case Nothing _ -> OptionalLong.empty();
+    };
   }
 
   private @Nullable Footer footerAt(long offset) {

@@ -7,7 +7,6 @@ import io.refloat.shard.cells.ChunkedValues;
 import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.cells.StoredCell;
 import io.refloat.shard.model.CorruptDataException;
-import io.refloat.storage.FileReader;
 import io.refloat.storage.FileRemains;
 import io.refloat.storage.StoragePath;
 import java.util.ArrayList;
@@ -22,6 +21,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The cells that can still be read in a lost sorted file, or in a lost file of runs. Any index may
  * be gone, so it goes through all that is left and knows the blocks by their checksums.
+ *
+ * <p>A value may itself hold blocks, and its chunks may look like cells. So it follows blocks only
+ * from a place where one is sure to begin, and keeps none that may be a chunk:
+ * journal/bugs/salvage-took-values-for-structure.md.
  */
 public final class SalvagedCells {
   /**
@@ -34,10 +37,23 @@ public final class SalvagedCells {
   private record Piece(
       BlockHandle extent, long chunksFrom, long origin, boolean ascends, boolean isWanted) {}
 
-  private final StoragePath path;
-  private final List<FileRemains> remains;
+  /** Where a sorted file lies, alone or among runs. */
+  public record Place(long start, long end) {}
+
+  /**
+   * What is known of a lost file without reading it.
+   *
+   * @param ofRuns it holds many sorted files, and other bytes after them
+   * @param sortedFiles those whose places are known
+   * @param layout only the size of its chunks matters
+   */
+  public record Shape(boolean ofRuns, List<Place> sortedFiles, FileLayout layout) {}
+
+  private final SoundBytes bytes;
+  private final Shape shape;
+  private final SalvagedIndexes indexes;
   private final Predicate<StoredCell> wanted;
-  private final LongConsumer onRead;
+
   private final List<Piece> pieces = new ArrayList<>();
   private final List<Ending> endings = new ArrayList<>();
   private @Nullable StoredCell last;
@@ -48,73 +64,76 @@ public final class SalvagedCells {
   /** {@code offset} is where the history ends. */
   private record Ending(long offset, Footer footer) {}
 
-  private SalvagedCells(
-      StoragePath path,
-      List<FileRemains> remains,
-      Predicate<StoredCell> wanted,
-      LongConsumer onRead) {
-    this.path = path;
-    this.remains = remains;
+  private SalvagedCells(SoundBytes bytes, Shape shape, Predicate<StoredCell> wanted) {
+    this.bytes = bytes;
+    this.shape = shape;
     this.wanted = wanted;
-    this.onRead = onRead;
+    this.indexes = new SalvagedIndexes(bytes, shape.sortedFiles());
   }
 
   /**
    * Reads all of {@code remains}.
    *
-   * @param ofRuns the file holds many sorted files, and other bytes after them
    * @param onRead is told the size of each read, and may throw
    */
   public static SalvagedCells in(
       StoragePath path,
       List<FileRemains> remains,
-      boolean ofRuns,
+      Shape shape,
       Predicate<StoredCell> wanted,
       LongConsumer onRead) {
-    var cells = new SalvagedCells(path, remains, wanted, onRead);
-    remains.forEach(stretch -> cells.search(stretch, ofRuns));
+    var cells = new SalvagedCells(new SoundBytes(path, remains, onRead), shape, wanted);
+    remains.forEach(cells::search);
     return cells;
   }
 
+  private void search(FileRemains stretch) {
+    var search = new BlockSearch(stretch, bytes.onRead());
+    for (long offset = stretch.start(); offset < stretch.end(); ) {
+      long named = indexes.boundaryFrom(offset);
+      long start = search.boundaryWithin(offset, named).orElse(named);
+      offset = start < stretch.end() ? follow(search, start, start == named) + 1 : start;
+    }
+  }
+
   /**
-   * A value may itself hold blocks, and a search that begins in the middle of it finds those. So
-   * blocks count only if they follow one another up to a gap or to the end of a sorted file.
+   * Notes blocks for as long as one follows another, and returns where that ends. Only a later
+   * block can show that one is a chunk, so the last are dropped unless they cannot be.
    */
-  private void search(FileRemains stretch, boolean ofRuns) {
-    var search = new BlockSearch(stretch, onRead);
+  private long follow(BlockSearch search, long start, boolean isNamed) {
     int certain = pieces.size();
     StoredCell lastCertain = last;
     var lastBlock = new BlockHandle(0, 0);
-    lengths = ofRuns && stretch.start() == 0 ? new HashSet<>() : null;
-    for (long offset = stretch.start(); offset <= stretch.end(); ) {
-      BlockSearch.Found found = search.at(offset);
-      if (found instanceof BlockSearch.Block(BlockHandle extent, byte[] bytes)) {
-        note(extent, bytes, ofRuns);
-        if (lengths != null) {
-          lengths.add(extent.length());
+    boolean mayBeInValue = !isNamed;
+    lengths = shape.ofRuns() && start == 0 ? new HashSet<>() : null;
+    for (long offset = start; ; ) {
+      boolean mayBeChunk = false;
+      switch (search.at(offset)) {
+        case BlockSearch.Block(BlockHandle extent, byte[] block) -> {
+          // Each chunk is full, or follows one that is.
+          boolean isUnnamed = !indexes.namesCells(offset) && !indexes.namesOther(offset);
+          boolean isFull = isUnnamed && block.length == shape.layout().chunkBytes();
+          mayBeChunk = isFull || (isUnnamed && mayBeInValue);
+          mayBeInValue = isFull;
+          note(extent, block);
+          lastBlock = extent;
+          offset = extent.end();
         }
-        lastBlock = extent;
-        offset = extent.end();
-        continue;
+        case BlockSearch.End(Footer footer) -> {
+          noteEnding(offset, footer, lastBlock);
+          mayBeInValue = false;
+          lengths = new HashSet<>();
+          offset += Footer.BYTES;
+        }
+        case BlockSearch.Nothing _ -> {
+          pieces.subList(certain, pieces.size()).clear();
+          last = lastCertain;
+          return offset;
+        }
       }
-      boolean holds =
-          found == BlockSearch.Nothing.CUT_SHORT && stretch.end() < stretch.file().length();
-      if (found instanceof BlockSearch.End(Footer footer)
-          && (ofRuns || offset + Footer.BYTES == stretch.file().length())) {
-        noteEnding(offset, footer, lastBlock);
-        holds = true;
-        lengths = new HashSet<>();
-        offset += Footer.BYTES;
-      } else {
-        lengths = null;
-        offset++;
-      }
-      if (holds) {
+      if (!mayBeChunk) {
         certain = pieces.size();
         lastCertain = last;
-      } else {
-        pieces.subList(certain, pieces.size()).clear();
-        last = lastCertain;
       }
     }
   }
@@ -127,12 +146,21 @@ public final class SalvagedCells {
     }
   }
 
-  private void note(BlockHandle extent, byte[] block, boolean ofRuns) {
+  private void note(BlockHandle extent, byte[] block) {
+    if (!indexes.namesOther(extent.offset())) {
+      noteIfOfCells(extent, block);
+    }
+    if (lengths != null) {
+      lengths.add(extent.length());
+    }
+  }
+
+  private void noteIfOfCells(BlockHandle extent, byte[] block) {
     var chunks = new ArrayList<BlockHandle>();
     StoredCell previous = null;
     boolean ascends = false;
     boolean isWanted = false;
-    boolean isIndex = true;
+    boolean isIndex = !indexes.namesCells(extent.offset());
     var indexed = new BlockHandle(0, 0);
     try {
       var cells =
@@ -154,8 +182,7 @@ public final class SalvagedCells {
     } catch (CorruptDataException _) {
       return; // a filter, a checkpoint or a chunk
     }
-    if (!isIndex
-        || (previous != null && pointsToNoBlock(IndexEntry.of(previous), extent, ofRuns))) {
+    if (!isIndex || (previous != null && pointsToNoBlock(IndexEntry.of(previous), extent))) {
       // The last chunk was written just before the block.
       long origin = extent.offset() - (chunks.isEmpty() ? 0 : chunks.getLast().end());
       long chunksFrom = origin + (chunks.isEmpty() ? 0 : chunks.getFirst().offset());
@@ -168,7 +195,7 @@ public final class SalvagedCells {
   public Iterator<WriteHistorySnapshot> checkpoints(Predicate<Sequence> asOf) {
     return endings.stream()
         .filter(it -> asOf.test(it.footer.checkpointAsOf()))
-        .filter(it -> isSound(it.offset - it.footer.history().length(), it.offset))
+        .filter(it -> bytes.has(it.offset - it.footer.history().length(), it.offset))
         .map(this::checkpointOf)
         .iterator();
   }
@@ -177,7 +204,7 @@ public final class SalvagedCells {
     Footer footer = ending.footer;
     int length = footer.history().length();
     return WriteHistorySnapshot.decode(
-        footer, load(new BlockHandle(ending.offset - length, length)));
+        footer, bytes.load(new BlockHandle(ending.offset - length, length)));
   }
 
   /** The wanted cells. A sorted file gives at most one cursor, and a file of runs one for each. */
@@ -205,39 +232,29 @@ public final class SalvagedCells {
    * Whether the last entry of what looks like an index is false. The places in an index of a run
    * count from where that begins, which is not known.
    */
-  private boolean pointsToNoBlock(IndexEntry entry, BlockHandle index, boolean ofRuns) {
+  private boolean pointsToNoBlock(IndexEntry entry, BlockHandle index) {
     int length = entry.extent().length();
     // The index of a section follows its last block.
     if (entry instanceof IndexEntry.Block
         && isNoBlock(new BlockHandle(index.offset() - length, length))) {
       return true;
     }
-    return ofRuns ? lengths != null && !lengths.contains(length) : isNoBlock(entry.extent());
+    return shape.ofRuns()
+        ? lengths != null && !lengths.contains(length)
+        : isNoBlock(entry.extent());
   }
 
   /** False if its bytes are lost, so that nobody can tell. */
   private boolean isNoBlock(BlockHandle extent) {
-    if (!isSound(extent.offset(), extent.end())) {
+    if (!bytes.has(extent.offset(), extent.end())) {
       return false;
     }
     try {
-      var _ = load(extent);
+      var _ = bytes.load(extent);
       return false;
     } catch (CorruptDataException _) {
       return true;
     }
-  }
-
-  private boolean isSound(long from, long to) {
-    return remains.stream().anyMatch(it -> it.start() <= from && to <= it.end());
-  }
-
-  /** Reads nothing ahead, which might be lost. */
-  private byte[] load(BlockHandle extent) {
-    FileReader file = remains.getFirst().file();
-    onRead.accept(extent.length());
-    return BlockReader.load(
-        path, extent, new ReadAhead(new FileBytes.Slice(file, 0, file.length())));
   }
 
   private final class Cursor implements CellCursor {
@@ -269,7 +286,7 @@ public final class SalvagedCells {
         } else if (ahead.hasNext()) {
           Piece piece = ahead.next();
           origin = piece.origin;
-          cells = CellBlockBuilder.cursorOf(load(piece.extent), chunks());
+          cells = CellBlockBuilder.cursorOf(bytes.load(piece.extent), chunks());
         } else {
           return null;
         }
@@ -278,14 +295,14 @@ public final class SalvagedCells {
 
     private boolean hasAllChunks(StoredCell cell) {
       List<BlockHandle> chunks = ValueChunks.extents(cell.value());
-      return isSound(origin + chunks.getFirst().offset(), origin + chunks.getLast().end());
+      return bytes.has(origin + chunks.getFirst().offset(), origin + chunks.getLast().end());
     }
 
     private ChunkedValues chunks() {
       return (places, _, each) -> {
         for (BlockHandle chunk : ValueChunks.extents(places)) {
           var stored = new BlockHandle(origin + chunk.offset(), chunk.length());
-          each.accept(new ByteReader(load(stored)));
+          each.accept(new ByteReader(bytes.load(stored)));
         }
       };
     }

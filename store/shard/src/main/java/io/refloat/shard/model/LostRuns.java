@@ -7,6 +7,13 @@ import java.util.Map;
 import java.util.Set;
 
 /** What was left of files of runs that were given up, while those file nodes were silent. */
-public record LostRuns(Map<StoragePath, List<FileRemains>> remains, Set<String> silentNodes) {
+public record LostRuns(Map<StoragePath, File> remains, Set<String> silentNodes) {
   public static final LostRuns NONE = new LostRuns(Map.of(), Set.of());
+
+  /**
+   * What is left of one.
+   *
+   * @param runs their lengths by their offsets, unless the file's manifest is lost too
+   */
+  public record File(List<FileRemains> stretches, Map<Long, Long> runs) {}
 }
