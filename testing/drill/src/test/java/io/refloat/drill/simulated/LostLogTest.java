@@ -10,8 +10,8 @@ import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatException;
 import io.refloat.client.RowChange;
 import io.refloat.client.Table;
-import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.StorageLayout;
+import io.refloat.protocol.admin.LostFile;
 import io.refloat.protocol.admin.Operation;
 import io.refloat.protocol.admin.ServerLocation;
 import io.refloat.simulation.Simulation;
@@ -69,22 +69,36 @@ class LostLogTest {
   }
 
   @Test
-  @KnownBug(id = "CH1", failsWith = "[the drop has ended]")
-  void suchADropDoesNotWaitADay() {
-    PlainCluster.run(cluster -> assertEndsByItself(cluster, dropAndThenLoseTheLog(cluster)));
+  void suchADropWaitsUntilTheLogIsGivenUpAndNoLonger() {
+    PlainCluster.run(
+        cluster -> {
+          Admin admin = cluster.client.admin();
+          long id = dropAndThenLoseTheLog(cluster);
+
+          assertWaitsOnlyFor(
+              cluster,
+              id,
+              () -> {
+                List<String> lost =
+                    admin.losses(true).getFirstList().stream().map(LostFile::getPath).toList();
+                assertThat(lost).singleElement().asString().startsWith(StorageLayout.SERVER_LOGS);
+                cluster.serverFaults = Faults.NONE;
+                admin.submit(OperationRequest.abandonLost(lost));
+              });
+        });
   }
 
+  /** Its server may only be cut off, and would go on confirming writes to a table that is gone. */
   @Test
-  @KnownBug(id = "PC20", failsWith = "[the drop has ended]")
-  void aDropEndsThoughALogCannotBeFenced() {
+  void aDropWaitsUntilADeadServersLogIsFencedAndNoLonger() {
     PlainCluster.run(
         cluster -> {
           cluster.create("t", 1).write(RowChange.of("row").put("f", "q", "acknowledged"));
           cluster.coordinatorFaults = Faults.on(Faults.Call.FENCE, "", new Faults.Fate.Refuse());
           cluster.kill(cluster.ownerOf("t").getName());
+          long id = cluster.client.admin().submit(OperationRequest.dropTable("t"));
 
-          assertEndsByItself(
-              cluster, cluster.client.admin().submit(OperationRequest.dropTable("t")));
+          assertWaitsOnlyFor(cluster, id, () -> cluster.coordinatorFaults = Faults.NONE);
         });
   }
 
@@ -129,13 +143,19 @@ class LostLogTest {
     return id;
   }
 
-  /** It may complete or be rolled back. Its deadline is ten minutes. */
-  private static void assertEndsByItself(PlainCluster cluster, long drop)
+  /** The bound that the manual states. Other tables are not held up meanwhile. */
+  private static void assertWaitsOnlyFor(PlainCluster cluster, long drop, Runnable cure)
       throws InterruptedException {
-    cluster.sleep(Duration.ofMinutes(11));
-    assertThat(Admin.hasEnded(cluster.client.admin().operation(drop)))
-        .as("the drop has ended")
-        .isTrue();
+    Admin admin = cluster.client.admin();
+    cluster.sleep(Duration.ofMinutes(11)); // past its deadline
+    assertThat(Admin.hasEnded(admin.operation(drop))).isFalse();
+    cluster.create("other", 1).write(RowChange.of("row").put("f", "q", "x"));
+
+    cure.run();
+    cluster.sleep(Duration.ofSeconds(60));
+
+    assertThat(admin.operation(drop).getState()).isEqualTo(Operation.State.COMPLETED);
+    assertThat(cluster.create("t", 1).get("row")).isEmpty();
   }
 
   private static void afterLosing(BiConsumer<MemoryStorage, StoragePath> loss, Drop drop) {
