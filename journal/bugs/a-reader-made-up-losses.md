@@ -1,6 +1,6 @@
 # A reader made up losses
 
-Id: GU8. Status: fixed in part.
+Id: GU8. Status: fixed.
 
 Found by: an independent test of roles and limits at `67bf8071`.
 
@@ -8,13 +8,14 @@ Found by: an independent test of roles and limits at `67bf8071`.
 
 **Cause.** `ReceiptChecker` recorded any reader's word durably, for operations and for the ends of logs alike.
 
-**Fix.** A report counts as a loss only from a role that could have destroyed the data anyway: a writer for a log, and an admin for an operation. From others it is a *claim*. The caller's own requests fail as before. The coordinator logs its name, and `lost list` shows up to 64 claims for each name, apart from the losses. They fail no check.
+**Fix.** A report counts as a loss only from a role that could have destroyed the data anyway: a writer for a log, and an admin for an operation. From others it is a *claim*. The caller's own requests fail as before. The coordinator logs its name, and `lost list` shows up to 64 claims for each name, apart from the losses. 
 `lost abandon` lets the caller go on. At first `--all` left claims out, so a true reporter's requests went on failing after it; the test below failed for that too. A claim's path includes what was claimed, so accepting a false claim hides no later true loss of the same id.
 
 To ignore such callers was not built, since a reader may be the only witness. Nor was a bound on ids near the counter, since any id just past it would do as well.
 
 **Test.** `LowRolesTest.aReceiptThatItsCallerCouldNotHaveEarnedIsOnlyAClaim` was seen to fail. It has receipts of operations. Those of logs take the same path, and have no test under TLS.
 
-**What is left.** A true loss that only a reader has seen fails no check, since its report looks like a false one. `aReadersReportFailsTheCheck` is expected to fail.
+**A third verdict.** At first a claim failed no check, so a true loss that only a reader had seen gave "all is well". Neither of two verdicts is right, since a true report looks just like a false one. `check` now says `in_doubt`, names the claimants and exits with 3.
+A script that tests for 0 is told, and one that pages only for 1 cannot be set off by a reader. To count a claim as a violation would have brought the first bug back. `aReadersReportFailsTheCheck` runs the command, and was seen to fail.
 
 **Cost.** Claims are kept in memory. After a takeover one returns only if its client still runs. A writer can still make up the loss of a fenced log, and without TLS anybody can.

@@ -14,4 +14,7 @@ Found by: an independent test of storage at `67bf8071`, as a lead from reading. 
 
 **A bug of our first fix.** It called a disk dead for any one missing folder. An independent test of that fix removed one empty folder on each node, as a cleaning script would, and within 40 s every disk was dead. A node now makes such folders again. `DeadDiskTest.norIsOneThatHasLostAnEmptyBucket` was seen to fail.
 
-**Cost.** Such a node needs a restart. Copies that vanish from a folder which is otherwise whole are left to the inventory, as before.
+**The twin of that.** A folder that was *not* empty was made again just as quietly, and its copies were missed only at the next inventory. The node cannot tell the two apart, since only the catalog knows what it held.
+So it now logs a warning, destroys the tokens of that folder's copies, whose writers would go on in files with no name, and counts such folders in its heartbeats. The leader takes inventory when the count rises. `DeadDiskTest.theCopiesOfARemovedBucketAreMadeAgainAtOnce` was seen to fail.
+
+**Cost.** A node whose disk was emptied needs a restart. Copies that vanish from a folder which is otherwise whole are left to the inventory, as before.

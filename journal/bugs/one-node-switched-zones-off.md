@@ -17,4 +17,6 @@ Our first fix did not call storage full when only one zone and such a node had r
 
 **Cost.** A cluster that is being given zones begins to move copies before its last rack has one.
 
-**What is unchanged.** With more nodes that lack a zone, or under three zones, a cluster looks like one that is being given zones, and `status` warns. Beside a node without a zone, a retirement is not refused for the sake of zones, since members of every build must apply that command alike.
+**What is unchanged.** With more nodes that lack a zone, or under three zones, a cluster looks like one that is being given zones, and `status` warns.
+
+**Retiring.** Beside a node without a zone, a retirement was not refused for the sake of zones, since members of every build must apply that command alike. From cluster version 11 it is. Merely to use the usual count of zones would not have done, since that takes such nodes for one more zone, and would let a third zone retire beside them. Only named zones count. The second case of `ZonesTest.aWholeZoneCannotRetire` was seen to fail.

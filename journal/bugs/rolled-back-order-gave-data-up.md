@@ -1,6 +1,6 @@
 # A `lost abandon` that was rolled back had given data up
 
-Id: RD42. Status: fixed in part.
+Id: RD42. Status: fixed.
 
 Found by: an independent test of the operator's work at `67bf8071`, as a lead from reading. A test then showed it.
 
@@ -25,9 +25,14 @@ Both cases of `RolledBackOrderTest`, and `StoreOnOldDisksTest.anOrderToGiveItUpT
 
 An order that names a log makes a few more calls to the catalog.
 
-## What is left
+## The silent nodes
 
-Which nodes are silent is still recorded first. Only a salvage reads that record, so it matters only if an earlier order for the same file has committed, and waits for a node that went away since. A second order gives that node up even if it is rolled back.
-`AbandonDamagedLogTest.anotherOrderThatIsRolledBackDoesNot` is the expected failure.
+Which nodes are silent was still recorded first. That mattered if an earlier order for the same file had committed, and waited for a node that went away since. A second order gave that node up even if it was rolled back.
 
-To record it after the commit would let a successor give up nodes that fell silent after the order, which is worse. The cure is to store the nodes' names in the operation, and needs a new cluster version.
+To ask which nodes are silent after the commit would let a successor give up nodes that fell silent after the order, which is worse. So from cluster version 11 the operation stores their names (`LossConsent`), and the same first step hands them to storage.
+It then forgets them, or a successor would put an old order's names back over a later one's.
+
+One thing was new. Storage lists losses only in its leader's memory, so a restart between the order and that step could leave nothing to record, and the salvage would wait for ever. A path that is not on the list then counts with all of its segments, for the same named nodes.
+To store the segments in the operation was weighed: 10,000 files would make a record of about 2 MB.
+
+`AbandonDamagedLogTest.anotherOrderThatIsRolledBackDoesNot` was the expected failure, and now passes unchanged. A cluster that is still at version 10 cannot store the names, and behaves as before.

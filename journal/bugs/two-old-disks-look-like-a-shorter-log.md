@@ -80,7 +80,7 @@ One machine that is put back to a snapshot with its memory is the same case when
 
 Recording more often shortens the time, but does not end it. While the catalog cannot commit, [other disks keep the record](#keepers-while-the-catalog-is-down).
 
-`OldDisksTest.twoThatLackOnlyWhatIsNotYetOnRecordDoNotPassForAShorterLog` is the second history, and is expected to fail. `UnusedSparesTest` has power cuts like the first.
+`OldDisksTest.twoThatLackOnlyWhatIsNotYetOnRecordLoseNoEarlierEntry` is the second history, and `whatWasAcknowledgedAQuarterOfASecondEarlierIsOnRecord` asserts the stated bound at five phases. They replace an expected failure that demanded the sixth entry. `UnusedSparesTest` has power cuts like the first.
 
 ## What the argument does not cover
 

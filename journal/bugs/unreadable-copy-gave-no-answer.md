@@ -1,6 +1,6 @@
 # A copy with a bad sector gave a sealer no answer
 
-Ids: RD25, BD1, BD2, BD3. Status: open.
+Ids: RD25, BD1, BD2, BD3. Status: fixed.
 
 Found by: an independent test of storage at `67bf8071`, as a lead. A test then showed it.
 
@@ -18,6 +18,17 @@ We undid it, which cures the first two. No release had it. An error that may pas
 
 To count such an error for the list alone was weighed, and not built. A passing error would then raise the alarm, and the `lost abandon` that the list invites would still not end (BD3).
 
-**Tests.** `FenceFaultsTest.aLoneCopyIsNotBelievedWhile…` failed with that change. `aLogThatNoDiskCanReadIsListedAsLost` is the expected failure.
+**The fix.** A node remembers since when each page of a copy has failed (`BadSectors`). Once all of them have for a minute, it answers a sealer with the error `DATA_LOSS` in place of `UNAVAILABLE`. That counts for the list of losses and for a salvage.
+The salvage passes over those pages, and fails while any is younger. Reads go round bad pages too, since a window or a seek would otherwise fail on frames that are sound. A read that needs such a page is still `UNAVAILABLE`, which keeps BD2 away.
 
-**Cost.** Such a log waits, as it always did. It takes two bad disks.
+| option | verdict |
+|---|---|
+| A new standing in the reply | Not built. An older sealer would count the unknown value as a copy heard, which is BD1. An error cannot become testimony in any build, so `SealChoice`, its model and the cluster's version stay as they are |
+| The catalog counts the minute | Not built. The salvage needs the same judgement, and only the node knows which pages fail |
+| One time for the whole copy | Not built. A passing error on a sound page, at the moment of the salvage, would be given up with the old ones |
+| Unreadable pages as zeros | Only while searching. A frame whose payload is zeros there would verify, and then fail every reader, so a frame ends at the first such page |
+
+**Tests.** The simulated disk now has bad pages, and a failing disk in the main seeds cannot read every third page. `BadSectorsTest` has bad pages at the start, middle and end, BD1's history for 50 s and for five minutes, a new error beside an old one, and a file.
+All but BD1's cases were seen to fail without the fix. `FenceFaultsTest.aLoneCopyIsNotBelievedWhile…` still guards the seal on real nodes.
+
+**Cost.** Such a log is listed after a minute, and its shards wait for an operator, even if one copy is whole. A restart of the node begins the minute anew. A copy whose file cannot even be opened is still only waited for, since that may be a lack of permissions or descriptors.

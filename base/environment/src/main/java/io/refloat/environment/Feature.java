@@ -47,13 +47,22 @@ public enum Feature {
   /** Comparisons with a column's value, in conditions and in reads. */
   COLUMN_TESTS(11),
 
-// Clients' calls
+  // Clients' calls
 
-// The cluster's time
+  // The cluster's time
 
-// Files, garbage and room
+  // Files, garbage and room
 
-// Lost data and fences
+  // Lost data and fences
+
+  /** An order to give data up that names the silent nodes, and says if their servers are off. */
+  ORDERS_NAME_SILENT_NODES(11),
+
+  /** The catalog's record of which file nodes a segment's writer is sure to know. */
+  SEGMENTS_DATE_THEIR_WRITER(11),
+
+  /** The catalog's refusal to retire a zone, also beside file nodes that have none. */
+  RETIREMENT_KEEPS_NAMED_ZONES(11),
 
 // Backups
 ;

@@ -150,6 +150,11 @@ public record Timeouts(
     return giveUp().multipliedBy(2);
   }
 
+  /** A part of a disk that cannot be read for this long may be given up. */
+  public Duration badSector() {
+    return deadDisk().multipliedBy(3);
+  }
+
   /** How long a call to shared storage is tried again before its caller is told that it failed. */
   public Duration storageOutage() {
     return call.multipliedBy(5);

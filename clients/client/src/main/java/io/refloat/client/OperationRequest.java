@@ -374,6 +374,16 @@ public final class OperationRequest {
         SubmitRequest.newBuilder().setAbandonLost(AbandonLost.newBuilder().addAllPaths(paths)));
   }
 
+  /**
+   * The same, with the caller's word that the servers which wrote those logs no longer run. It is
+   * needed only if the plain request is refused for that reason. A server that does run, behind a
+   * cut, would go on acknowledging writes that are lost.
+   */
+  public static OperationRequest abandonLostWithServersOff(List<String> paths) {
+    var order = AbandonLost.newBuilder().addAllPaths(paths).setServersAreOff(true);
+    return new OperationRequest(SubmitRequest.newBuilder().setAbandonLost(order));
+  }
+
   /** Moves every shard off a server, which gets none again until it is restarted or undrained. */
   public static OperationRequest drainServer(String server) {
     return new OperationRequest(

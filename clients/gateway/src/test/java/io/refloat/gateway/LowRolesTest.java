@@ -170,13 +170,18 @@ class LowRolesTest {
   /** A true report would be the same call. After that test, which counts the claims. */
   @Test
   @Order(Integer.MAX_VALUE - 1)
-  @KnownBug(id = "GU8", failsWith = "a loss that only a reader has seen")
-  void aReadersReportFailsTheCheck() {
+  void aReadersReportFailsTheCheck() throws Exception {
     assertThat(lostOf(READ_ONLY, 3 * NEVER_ISSUED, 1)).hasSize(1);
 
-    assertThat(admin.admin().check().getViolationsList())
-        .as("a loss that only a reader has seen")
-        .isNotEmpty();
+    var report = SecureGatewayTest.refloat(folder, "check", 3);
+
+    assertThat(report.get("ok").asBoolean()).isFalse();
+    assertThat(report.get("verdict").asText()).isEqualTo("in_doubt");
+    assertThat(report.get("lost").findValuesAsText("reporter")).contains("read-only");
+    assertThat(folder.resolve("errors")).content().contains("claimed by read-only");
+
+    SecureGatewayTest.refloat(folder, "lost abandon --all --yes");
+    assertThat(SecureGatewayTest.refloat(folder, "check").get("ok").asBoolean()).isTrue();
   }
 
   @Test

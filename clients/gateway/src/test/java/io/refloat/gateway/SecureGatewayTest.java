@@ -90,6 +90,10 @@ class SecureGatewayTest {
   }
 
   static JsonNode refloat(Path folder, String words) throws Exception {
+    return refloat(folder, words, 0);
+  }
+
+  static JsonNode refloat(Path folder, String words, int exitCode) throws Exception {
     List<String> command = Jvm.command(folder.resolve("test.options"));
     command.addAll(List.of("-XX:TieredStopAtLevel=1", "io.refloat.cli.Main"));
     command.addAll(List.of((words + " --json").split(" ")));
@@ -97,7 +101,9 @@ class SecureGatewayTest {
     Process process =
         new ProcessBuilder(command).redirectError(folder.resolve("errors").toFile()).start();
     byte[] output = process.getInputStream().readAllBytes();
-    assertThat(process.waitFor()).as(Files.readString(folder.resolve("errors"))).isZero();
+    assertThat(process.waitFor())
+        .as(Files.readString(folder.resolve("errors")))
+        .isEqualTo(exitCode);
     return new ObjectMapper().readTree(output);
   }
 

@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Searches every interleaving of the models in {@code src/test/spin}. Needs spin and gcc. */
 class SpinModelTest {
   static final List<String> MODELS =
-      List.of("segment.pml", "chain.pml", "spare.pml", "rejoin.pml", "confirm.pml");
+      List.of("segment.pml", "chain.pml", "spare.pml", "rejoin.pml", "confirm.pml", "lease.pml");
 
   private static final Path FOLDER = Path.of("src/test/spin");
   private static final Pattern MISTAKE = Pattern.compile("#ifn?def (\\w+)");

@@ -4,6 +4,7 @@ import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.SilentNodes;
 import io.refloat.environment.clock.ClockReading;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -119,12 +120,20 @@ public interface SharedStorage extends AutoCloseable {
   }
 
   /**
-   * Records, durably, that an operator gives up the nodes which hold {@linkplain #listLost lost}
-   * parts of those paths and are no longer waited for just now. Salvage passes over no other node:
-   * it fails until that one answers, or a later call gives it up too. Nor does it take such a part
-   * of a log for whole if it leaves the list: it fails until that can be read, or is listed again.
+   * Why a {@linkplain #salvageLog salvage} of a lost log could not be sure to stop its writer, if
+   * it could not. It then fails until that changes, or an operator says that the writer is off.
    */
-  default void acceptLoss(Set<StoragePath> paths) {}
+  default Optional<String> whyWriterMayGoOn(StoragePath log) {
+    return Optional.empty();
+  }
+
+  /**
+   * Records, durably, that an operator gives up those of the consent's nodes which hold {@linkplain
+   * #listLost lost} parts of the paths. Salvage passes over no other node: it fails until that one
+   * answers, or a later call gives it up too. Nor does it take such a part of a log for whole if it
+   * leaves the list: it fails until that can be read, or is listed again.
+   */
+  default void acceptLoss(Set<StoragePath> paths, LossConsent consent) {}
 
   /**
    * Those of the paths that were {@linkplain LostData#cutOff cut short} leave the list of losses,
@@ -148,7 +157,8 @@ public interface SharedStorage extends AutoCloseable {
    * Fences a {@linkplain #listLost lost} log as well as can be, and returns all of it that live
    * disks still have, which may include trimmed entries. Acknowledged entries may be missing, at
    * the end or between two spans, and are then gone for good. So only an operator may ask for this,
-   * unless the log is fenced already. A missing log has no entries, and its name stays free.
+   * unless the log is fenced already. A missing log has no entries, and its name stays free. It may
+   * block for a minute, until a writer that it cannot reach has stopped.
    */
   default FencedLog salvageLog(StoragePath path) {
     return list(path.name(), "", 1).contains(path) ? fenceLog(path) : FencedLog.NOTHING;

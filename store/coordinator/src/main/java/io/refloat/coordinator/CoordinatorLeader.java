@@ -225,7 +225,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
         case Effect.RunTransfer transfer -> transfers.start(transfer);
         case Effect.DiscardTransfer transfer -> transfers.discard(transfer);
         case Effect.ExpectHandover handover -> assignments.expect(handover);
-        case Effect.AcceptMissingEnds order -> checks.accept(order);
+        case Effect.AcceptLosses order -> checks.accept(order);
         case Effect.AwaitCompaction wait -> assignments.expect(wait);
         case Effect.Verify order -> checks.verify(order);
         case Effect.AwaitExhaustion(var operation) ->

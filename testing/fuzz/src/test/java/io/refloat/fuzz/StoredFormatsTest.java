@@ -19,10 +19,10 @@ class StoredFormatsTest {
     "SUMMARIZED_FILE,    11, d7a7b5d9",
     "DEDUP_TABLE,        11, e8264628",
     "MANIFEST,           11, 9c999c05",
-    "LOCATOR,            11, ec289680",
+    "LOCATOR,            11, 40b19142",
     "FRAMES,             11, cdf6962c",
-    "CATALOG_COMMAND,    11, 29aabcaa",
-    "CATALOG_SNAPSHOT,   11, 24fbc74e",
+    "CATALOG_COMMAND,    11, cab1aa1d",
+    "CATALOG_SNAPSHOT,   11, 6f236568",
     "PROCEDURE_LOG,      11, 5535849f",
     "PROCEDURE_SNAPSHOT, 11, d5486ce0",
   })

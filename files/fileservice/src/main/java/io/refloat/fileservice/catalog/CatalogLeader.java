@@ -176,6 +176,9 @@ final class CatalogLeader implements AutoCloseable {
 
     var reply =
         NodeHeartbeatReply.newBuilder().setRepair(leadership.state().repairPolicy().toProto());
+    if (heartbeat.getLostBuckets() > 0) {
+      repair.reportLostBuckets(node, heartbeat.getLostBuckets());
+    }
     for (HeldCopy copy : heartbeat.getDamagedList()) {
       if (!repair.reportDamage(node.name(), copy)) {
         reply.addHarmless(copy.getSegment());

@@ -59,9 +59,10 @@ final class NodeChangeFeed {
             .setEra(state.namespace().era())
             .setVersion(nodes.version())
             .setOnlyChanges(changes.isPresent())
+            .setLogsGivenUp(state.generation(CatalogState.LOGS_GIVEN_UP))
             .addAllOverdue(liveness.overdue());
     (changes.isPresent() ? changes.get() : nodes.all())
-        .forEach(node -> reply.addNodes(CatalogWire.of(node)));
+        .forEach(node -> reply.addNodes(CatalogWire.of(node, nodes)));
     Copysets copysets = state.copysets();
     if (copysets.version() != request.getKnownCopysets()) {
       reply.setCopysets(copysets.toProto());

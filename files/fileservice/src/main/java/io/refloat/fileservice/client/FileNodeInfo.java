@@ -4,6 +4,7 @@ import io.refloat.fileservice.space.NodeSpace;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.files.NodeInfo;
 import io.refloat.protocol.files.Retirement;
+import io.refloat.protocol.files.Segment;
 import io.refloat.storage.StorageSpace;
 
 /** A file node, as the catalog last described it. {@code boot} changes when it restarts. */
@@ -16,7 +17,8 @@ record FileNodeInfo(
     boolean writable,
     boolean tight,
     StorageSpace space,
-    boolean retired) {
+    boolean retired,
+    long aliveSince) {
 
   /** One that is far from full. */
   FileNodeInfo(
@@ -27,7 +29,7 @@ record FileNodeInfo(
       boolean alive,
       boolean writable,
       boolean tight) {
-    this(name, rack, address, boot, alive, writable, tight, StorageSpace.AMPLE, false);
+    this(name, rack, address, boot, alive, writable, tight, StorageSpace.AMPLE, false, 0);
   }
 
   static FileNodeInfo of(NodeInfo info) {
@@ -40,7 +42,13 @@ record FileNodeInfo(
         info.getWritable() && info.getRetirement() == Retirement.IN_SERVICE,
         info.getTight(),
         NodeSpace.decode(info),
-        info.getRetirement() == Retirement.RETIRED);
+        info.getRetirement() == Retirement.RETIRED,
+        info.getAliveSince());
+  }
+
+  /** Whether every list of nodes that the segment's writer can have had shows it alive, as now. */
+  boolean isKnownToWriterOf(Segment open) {
+    return alive && !retired && aliveSince > 0 && aliveSince <= open.getKnownNodes();
   }
 
   boolean isWorking() {

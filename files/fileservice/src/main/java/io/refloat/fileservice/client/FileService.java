@@ -28,6 +28,7 @@ import io.refloat.storage.FileWriter;
 import io.refloat.storage.Locator;
 import io.refloat.storage.LogReader;
 import io.refloat.storage.LogWriter;
+import io.refloat.storage.LossConsent;
 import io.refloat.storage.LostData;
 import io.refloat.storage.SharedStorage;
 import io.refloat.storage.StorageException;
@@ -37,11 +38,10 @@ import io.refloat.storage.StoragePath;
 import io.refloat.storage.StorageSpace;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.stream.Stream;
@@ -61,8 +61,6 @@ public final class FileService implements SharedStorage {
   /** A page in which to look for one lost name, which thousands of salvages may each do. */
   private static final int NEIGHBOURS = 32;
 
-  private final Set<ReplicatedLogWriter> writers =
-      Collections.synchronizedSet(new LinkedHashSet<>());
   private final CompletableFuture<@Nullable Void> closed = new CompletableFuture<>();
   private final List<String> addresses;
   private final NodeDirectory nodes;
@@ -175,8 +173,7 @@ public final class FileService implements SharedStorage {
     var log = new LogRef(path, nodes.newId().toProto());
     names.createLog(log);
     var writer = new ReplicatedLogWriter(nodes, names, log, retries.patience().multipliedBy(2));
-    writers.add(writer);
-    writer.ended().thenRun(() -> writers.remove(writer));
+    nodes.lease().cover(writer);
     return writer;
   }
 
@@ -231,10 +228,35 @@ public final class FileService implements SharedStorage {
   }
 
   @Override
-  public void acceptLoss(Set<StoragePath> paths) {
-    List<ListLostReply.Name> lost = lostAmong(paths);
-    new GivenUpNodes(names).record(lost, nodes);
+  public Optional<String> whyWriterMayGoOn(StoragePath log) {
+    return lostSegmentsOf(log).stream()
+        .filter(it -> !it.hasSealed())
+        .flatMap(it -> sealer.whyWriterMayGoOn(it).stream())
+        .findFirst();
+  }
+
+  @Override
+  public void acceptLoss(Set<StoragePath> paths, LossConsent consent) {
+    var lost = new TreeMap<String, List<Segment>>();
+    lostAmong(paths).forEach(it -> lost.put(it.getPath(), it.getSegmentsList()));
+    // The list is in the leader's memory, and a restart since the order may have emptied it.
+    paths.stream()
+        .map(StoragePath::name)
+        .sorted()
+        .forEach(it -> lost.computeIfAbsent(it, this::segmentsOf));
+    List<Segment> segments = lost.values().stream().flatMap(List::stream).toList();
+    new GivenUpNodes(names).record(segments, consent.silentNodes(), nodes);
     new GivenUpSegments(names).record(lost, () -> nodes.newId().random());
+    if (consent.writersAreOff()) {
+      segments.stream()
+          .filter(it -> !it.hasSealed())
+          .forEach(new LeaseExpiry(nodes, names)::recordStopped);
+    }
+  }
+
+  private List<Segment> segmentsOf(String path) {
+    EntryReply entry = names.lookUp(new StoragePath(path));
+    return entry.hasFile() ? List.of(entry.getFile()) : entry.getLog().getSegmentsList();
   }
 
   @Override
@@ -358,7 +380,7 @@ public final class FileService implements SharedStorage {
   public void hint(SilentNodes whole) {
     nodes.hint(whole);
     names.catalog().hint(whole);
-    List.copyOf(writers).forEach(ReplicatedLogWriter::reconsider);
+    nodes.lease().writers().forEach(ReplicatedLogWriter::reconsider);
   }
 
   @Override
@@ -397,7 +419,7 @@ public final class FileService implements SharedStorage {
 
   @Override
   public void close() {
-    List.copyOf(writers).forEach(LogWriter::close);
+    nodes.lease().writers().forEach(LogWriter::close);
     followed.close();
     nodes.close();
     closed.complete(null);

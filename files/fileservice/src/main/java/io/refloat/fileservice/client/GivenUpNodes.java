@@ -3,13 +3,13 @@ package io.refloat.fileservice.client;
 import com.google.common.collect.Lists;
 import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.protocol.files.Copy;
-import io.refloat.protocol.files.ListLostReply;
 import io.refloat.protocol.files.Segment;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StorageException.Reason;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
@@ -22,10 +22,8 @@ import java.util.concurrent.CompletableFuture;
 record GivenUpNodes(NamespaceClient names) {
   private static final int AT_ONCE = 64;
 
-  /** Gives up the silent nodes of what is {@code lost}, and takes back the rest. */
-  void record(List<ListLostReply.Name> lost, NodeDirectory nodes) {
-    List<String> silent = names.silentNodes();
-    List<Segment> segments = lost.stream().flatMap(it -> it.getSegmentsList().stream()).toList();
+  /** Gives up those nodes of the segments that are {@code silent}, and takes back the rest. */
+  void record(List<Segment> segments, Set<String> silent, NodeDirectory nodes) {
     for (List<Segment> some : Lists.partition(segments, AT_ONCE)) {
       var records = new CompletionQueue<SegmentId, Void>(nodes.environment());
       for (Segment segment : some) {
@@ -45,7 +43,7 @@ record GivenUpNodes(NamespaceClient names) {
     }
   }
 
-  private void record(Segment segment, List<String> silent, NodeDirectory nodes) {
+  private void record(Segment segment, Set<String> silent, NodeDirectory nodes) {
     for (Copy copy : segment.getCopiesList()) {
       String counter = counterOf(segment, copy.getNode());
       long parity = silent.contains(copy.getNode()) ? 1 : 0;

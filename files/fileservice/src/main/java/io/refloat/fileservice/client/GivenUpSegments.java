@@ -1,10 +1,10 @@
 package io.refloat.fileservice.client;
 
 import io.refloat.fileservice.segment.SegmentId;
-import io.refloat.protocol.files.ListLostReply;
 import io.refloat.protocol.files.Segment;
 import io.refloat.storage.StoragePath;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongSupplier;
 
 /**
@@ -14,13 +14,13 @@ import java.util.function.LongSupplier;
  * <p>The catalog has a counter for each such segment, which is then above 0.
  */
 record GivenUpSegments(NamespaceClient names) {
-  void record(List<ListLostReply.Name> lost, LongSupplier callers) {
-    for (ListLostReply.Name name : lost) {
-      if (names.lookUp(new StoragePath(name.getPath())).hasLog()) {
-        name.getSegmentsList()
-            .forEach(it -> names.advanceGeneration(counterOf(it), 0, callers.getAsLong()));
-      }
-    }
+  void record(Map<String, List<Segment>> lostByPath, LongSupplier callers) {
+    lostByPath.forEach(
+        (path, segments) -> {
+          if (names.lookUp(new StoragePath(path)).hasLog()) {
+            segments.forEach(it -> names.advanceGeneration(counterOf(it), 0, callers.getAsLong()));
+          }
+        });
   }
 
   boolean contains(Segment segment) {

@@ -117,6 +117,11 @@ final class NodeDirectory implements AutoCloseable {
     return new SegmentId(era(), ids.nextLong());
   }
 
+  /** Of the list of nodes. */
+  long version() {
+    return view().version();
+  }
+
   int era() {
     return view().era();
   }
@@ -267,6 +272,7 @@ final class NodeDirectory implements AutoCloseable {
   private boolean refresh(Duration hold) {
     try {
       load(hold, timeouts.late());
+      lease.checkLogsIfDue();
       return true;
     } catch (StorageException e) {
       log.debug("Cannot refresh the list of file nodes: {}", e.getMessage());
@@ -276,10 +282,12 @@ final class NodeDirectory implements AutoCloseable {
 
   private void load(Duration hold, Duration wait) {
     NodeView known = view;
+    long askedNanos = environment.nanos();
     NodesReply reply =
         catalog.callHeld(CatalogGrpc.getNodesMethod(), known.request(hold), hold, wait);
     network.bindTo(catalog.id(wait)); // before any file node is known, and so before any is called
     adopt(known, known.with(reply));
+    lease.heardCatalog(askedNanos, reply.getLogsGivenUp());
   }
 
   /** Calls overlap, and the reply to one must not undo a later reply to another. */
@@ -290,7 +298,6 @@ final class NodeDirectory implements AutoCloseable {
     freeSpace.update(view);
     health.update(view);
     loadedNanos = environment.nanos();
-    lease.renew(loadedNanos);
     if (loaded.showsUnrest()) {
       health.emptyBudget();
     }

@@ -7,6 +7,7 @@ import io.refloat.environment.clock.ClockReading;
 import io.refloat.fileservice.client.PeerHealth.Cost;
 import io.refloat.fileservice.segment.FrameRange;
 import io.refloat.fileservice.segment.Frames;
+import io.refloat.protocol.files.Log;
 import io.refloat.storage.LogWriter;
 import io.refloat.storage.NodeClock;
 import io.refloat.storage.StorageException;
@@ -175,6 +176,14 @@ final class ReplicatedLogWriter implements LogWriter {
   /** The hint has changed, so that even an idle writer may have to leave its segment. */
   void reconsider() {
     steps.schedule();
+  }
+
+  /** Asks the catalog, which knows of a fence that has reached none of the copies. */
+  void stopIfFenced() {
+    Log now = names.within(nodes.timeouts().call()).lookUp(self.path()).getLog();
+    if (now.getFenced() || !now.getId().equals(self.id())) {
+      fail(new StorageException(Reason.FENCED, self + " has been fenced"));
+    }
   }
 
   /** Completes when the writer has stopped, for whatever reason. */

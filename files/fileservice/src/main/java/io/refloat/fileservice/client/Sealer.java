@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * Seals open segments behind their writer's back: destroys the tokens, chooses a length, gets those
@@ -62,9 +63,18 @@ final class Sealer {
     var revocation = new TokenRevocation(nodes, calls, open, FileNodeInfo::alive);
     int asked = revocation.awaitedCount();
     List<Testimony> heard = revocation.hearAll();
-    return heard.size() == asked
+    return heard.size() + revocation.unreadable().size() == asked
         && SealChoice.from(heard, open).isEmpty()
         && !isEmptySpare(open, heard);
+  }
+
+  /** Empty if a salvage of that lost segment could make sure that its writer has stopped. */
+  Optional<String> whyWriterMayGoOn(Segment open) {
+    var expiry = new LeaseExpiry(nodes, names);
+    var revocation = new TokenRevocation(nodes, calls, open, _ -> true);
+    return expiry.hasStopped(open, revocation.hearAll(), revocation.unreadable())
+        ? Optional.empty()
+        : expiry.obstacle(open);
   }
 
   private Optional<SegmentChain> seal(
@@ -192,10 +202,17 @@ final class Sealer {
   /** Repair makes the other copies, so that a lack of nodes cannot stop this. */
   private Segment closeAtLongest(LogRef log, Segment segment) {
     // That ends the writer's tokens, and makes the copies durable.
+    var revocation = new TokenRevocation(nodes, calls, segment, _ -> true);
+    List<Testimony> heard = revocation.hearAll();
     List<FileNodeInfo> revoked =
-        new TokenRevocation(nodes, calls, segment, _ -> true)
-            .hearAll().stream().map(Testimony::node).toList();
+        Stream.concat(heard.stream().map(Testimony::node), revocation.unreadable().stream())
+            .toList();
     new GivenUpNodes(names).requireAllBut(revoked, segment);
+    var expiry = new LeaseExpiry(nodes, names);
+    if (!expiry.hasStopped(segment, heard, revocation.unreadable())) {
+      expiry.await(segment);
+      return closeAtLongest(log, segment); // since a node may have returned meanwhile
+    }
     SegmentSalvage left = SegmentSalvage.of(log.path(), segment, nodes, names);
     return OpenSegment.sealed(SegmentId.of(segment.getId()), left.extent(), left.holders());
   }

@@ -2,6 +2,7 @@ package io.refloat.fileservice.client;
 
 import io.refloat.environment.Deadline;
 import io.refloat.environment.Environment;
+import io.refloat.environment.Feature;
 import io.refloat.environment.Signal;
 import io.refloat.fileservice.client.CopyMaker.Purpose;
 import io.refloat.fileservice.segment.FrameRange;
@@ -220,7 +221,9 @@ final class SegmentAllocator {
    */
   private void register(Made made) {
     unregistered = made;
-    boolean registered = names.addSegment(owner, made.segment.toProto());
+    long known = nodes.allows(Feature.SEGMENTS_DATE_THEIR_WRITER) ? nodes.version() : 0;
+    boolean registered =
+        names.addSegment(owner, made.segment.toProto().toBuilder().setKnownNodes(known).build());
     unregistered = null;
     if (registered) {
       spares.add(made.need, made.segment);

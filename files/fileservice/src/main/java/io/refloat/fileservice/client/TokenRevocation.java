@@ -8,6 +8,7 @@ import io.refloat.protocol.files.RevokeReply;
 import io.refloat.protocol.files.RevokeRequest;
 import io.refloat.protocol.files.Segment;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,6 +28,7 @@ final class TokenRevocation {
   private final CompletionQueue<FileNodeInfo, RevokeReply> answers;
   private final Map<String, FileNodeInfo> awaited = new LinkedHashMap<>();
   private final Map<String, Testimony> heard = new LinkedHashMap<>();
+  private final List<FileNodeInfo> unreadable = new ArrayList<>();
   private Duration untilLastReply = Duration.ZERO;
 
   /** Calls those of its nodes that are {@code wanted}. */
@@ -50,6 +52,11 @@ final class TokenRevocation {
       take(answers.next());
     }
     return heard();
+  }
+
+  /** The nodes that have answered that their copies have bad sectors. That is no testimony. */
+  List<FileNodeInfo> unreadable() {
+    return List.copyOf(unreadable);
   }
 
   /** Of as many as a seal should wait for, which may still be too few. */
@@ -93,7 +100,14 @@ final class TokenRevocation {
   private void take(CompletionQueue.Answer<FileNodeInfo, RevokeReply> answer) {
     FileNodeInfo node = answer.from();
     RevokeReply reply = answer.reply();
-    if (awaited.remove(node.name(), node) && reply != null) {
+    Throwable failure = answer.failure();
+    if (!awaited.remove(node.name(), node)) {
+      return;
+    }
+    if (failure != null && Status.fromThrowable(failure).getCode() == Status.Code.DATA_LOSS) {
+      unreadable.add(node);
+    }
+    if (reply != null) {
       heard.put(
           node.name(),
           new Testimony(

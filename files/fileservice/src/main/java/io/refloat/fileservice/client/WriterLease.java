@@ -1,36 +1,75 @@
 package io.refloat.fileservice.client;
 
 import io.refloat.environment.Environment;
+import io.refloat.environment.Timeouts;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Stops this client's logs before an operator can give them up behind a cut, where no fence reaches
  * their copies. It is renewed by the catalog, or else by so many file nodes that the rest could not
- * store a write for anybody else: journal/bugs/abandoned-log-takes-appends.md. Thread-safe.
+ * store a write for anybody else. Nobody renews it who knows that a log has been given up since
+ * these were last found unfenced, and only the catalog does once it has lapsed. {@link LeaseExpiry}
+ * is the other side, and lease.pml the model of both. Thread-safe.
  */
 final class WriterLease {
   private final NodeDirectory nodes;
   private final Environment environment;
   private final Duration length;
+  private final Set<ReplicatedLogWriter> writers =
+      Collections.synchronizedSet(new LinkedHashSet<>());
   private final AtomicLong renewedNanos;
+  private final AtomicLong givenUpHeard = new AtomicLong();
+  private final AtomicLong givenUpChecked = new AtomicLong();
   private long askedNanos;
 
   WriterLease(NodeDirectory nodes) {
     this.nodes = nodes;
     this.environment = nodes.environment();
-    this.length = nodes.timeouts().lastResort();
+    this.length = lengthBy(nodes.timeouts());
     this.askedNanos = environment.nanos();
     this.renewedNanos = new AtomicLong(askedNanos);
+  }
+
+  static Duration lengthBy(Timeouts timeouts) {
+    return timeouts.lastResort();
+  }
+
+  void cover(ReplicatedLogWriter writer) {
+    writers.add(writer);
+    writer.ended().thenRun(() -> writers.remove(writer));
+  }
+
+  List<ReplicatedLogWriter> writers() {
+    return List.copyOf(writers);
   }
 
   boolean holds() {
     return environment.nanos() - renewedNanos.get() < length.toNanos();
   }
 
-  void renew(long asOfNanos) {
+  void heardCatalog(long askedAtNanos, long logsGivenUp) {
+    givenUpHeard.accumulateAndGet(logsGivenUp, Math::max);
+    if (logsGivenUp <= givenUpChecked.get()) {
+      renew(askedAtNanos);
+    }
+  }
+
+  /** Asks the catalog if it has told of a log given up, and may so fail. */
+  void checkLogsIfDue() {
+    long heard = givenUpHeard.get();
+    if (heard > givenUpChecked.get()) {
+      writers().forEach(ReplicatedLogWriter::stopIfFenced);
+      givenUpChecked.accumulateAndGet(heard, Math::max);
+    }
+  }
+
+  private void renew(long asOfNanos) {
     renewedNanos.updateAndGet(old -> asOfNanos - old > 0 ? asOfNanos : old);
   }
 
@@ -45,13 +84,20 @@ final class WriterLease {
         nodes.lastKnown().stream().filter(it -> it.alive() && !it.retired()).toList();
     var unheard = new ArrayList<>(asked);
     for (FileNodeInfo node : asked) {
-      nodes.ping(node, nodes.timeouts().call()).thenRun(() -> heard(node, unheard, now));
+      nodes
+          .ping(node, nodes.timeouts().call())
+          .thenAccept(
+              reply -> {
+                if (reply.getLogsGivenUp() <= givenUpChecked.get()) {
+                  heard(node, unheard, now);
+                }
+              });
     }
   }
 
   private synchronized void heard(FileNodeInfo node, List<FileNodeInfo> unheard, long asOfNanos) {
     unheard.remove(node);
-    if (!new CopyPlacement(nodes).isDurable(unheard)) {
+    if (holds() && !new CopyPlacement(nodes).isDurable(unheard)) {
       renew(asOfNanos);
     }
   }

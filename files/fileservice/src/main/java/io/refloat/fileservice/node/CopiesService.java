@@ -49,6 +49,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 
 /**
@@ -70,11 +71,13 @@ final class CopiesService implements AutoCloseable {
   private final ProcessClocks clocks;
   private final String name;
   private final long boot;
+  private final AtomicLong logsGivenUp = new AtomicLong();
   private final CopyStore store;
   private final Fetcher fetcher;
   private final DiskProbe probe;
   private final DiskReserve disk;
   private final DamageSearches searches;
+  private final BadSectors badSectors;
   private final ReadCalls reads;
   private final Semaphore streamPermits = new Semaphore(MAX_STREAMS);
   private final DiskThreads writes;
@@ -106,6 +109,7 @@ final class CopiesService implements AutoCloseable {
     this.probe = probe;
     this.disk = folder.disk();
     this.searches = new DamageSearches(environment, store, folder);
+    this.badSectors = new BadSectors(environment, timeouts, folder);
     this.reads = new ReadCalls(environment, name, folder, searches, scrubber);
     this.writes = new DiskThreads(environment, "write", 64);
     this.appends =
@@ -264,13 +268,18 @@ final class CopiesService implements AutoCloseable {
           found.acknowledgedEnd());
     } catch (NoSuchFileException e) {
       return revokeReply(Standing.MISSING, FrameRange.EMPTY, 0);
+    } catch (IOException e) {
+      badSectors.blame(segment);
+      throw e;
     }
   }
 
   private RemainsReply remains(RemainsRequest request) throws IOException {
     var reply = RemainsReply.newBuilder();
-    try (CopyFile file = searches.open(SegmentId.of(request.getSegment()))) {
-      file.remains(request.getLimit())
+    SegmentId segment = SegmentId.of(request.getSegment());
+    try (CopyFile file = searches.open(segment)) {
+      badSectors
+          .remainsOf(segment, file, request.getLimit())
           .forEach(
               (at, frames) -> reply.addPiecesBuilder().setOffset(at).setFrames(frames.toProto()));
     } catch (NoSuchFileException _) {
@@ -289,6 +298,7 @@ final class CopiesService implements AutoCloseable {
   }
 
   private CompletableFuture<FollowReply> follow(FollowRequest request) {
+    logsGivenUp.accumulateAndGet(request.getLogsGivenUp(), Math::max);
     int millis = Math.clamp(request.getWaitMillis(), 0, MAX_FOLLOW_MILLIS);
     Optional<LiveCopy> copy = store.live(SegmentId.of(request.getSegment()));
     CompletableFuture<FrameRange> news =
@@ -306,6 +316,7 @@ final class CopiesService implements AutoCloseable {
                 FollowReply.newBuilder()
                     .setAcknowledged(frames.toProto())
                     .setBoot(boot)
+                    .setLogsGivenUp(logsGivenUp.get())
                     .setClocks(TimeWire.encode(clocks.read()))
                     .build());
   }

@@ -8,8 +8,12 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.util.Collections;
+import java.util.Set;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 
@@ -21,15 +25,23 @@ final class CopyFile implements Closeable {
   private static final int SEEK_WINDOW_BYTES = 32 << 10;
   private static final int SECTOR_BYTES = 512;
 
+  /** A bad sector takes its whole page of the cache with it. */
+  private static final int PAGE_BYTES = 4 << 10;
+
   private final Disk disk;
   private final SegmentId segment;
   private final FileChannel channel;
   private final Sharing sharing;
+  private final SortedSet<Long> unreadable = new TreeSet<>();
+  private boolean passesErrors;
 
   /** Runs a search of a stretch of the copy, or gives what the same search has found before. */
   interface Sharing {
-    long find(long offset, long end, DiskThreads.Work<Long> search) throws IOException;
+    Found find(long offset, long end, DiskThreads.Work<Found> search) throws IOException;
   }
+
+  /** Where a search found a valid frame, or -1, and the pages that it had to do without. */
+  record Found(long offset, Set<Long> unreadable) {}
 
   CopyFile(Disk disk, SegmentId segment, FileChannel channel) {
     this(disk, segment, channel, (_, _, search) -> search.run());
@@ -45,6 +57,20 @@ final class CopyFile implements Closeable {
   /** The same open file, to be used and closed in the place of this. */
   CopyFile sharing(Sharing searches) {
     return new CopyFile(disk, segment, channel, searches);
+  }
+
+  /**
+   * From now on a page that the disk refuses to read is passed over as damage is. So what is not
+   * found proves nothing, unless {@link #unreadablePages} is empty.
+   */
+  CopyFile passingErrors() {
+    passesErrors = true;
+    return this;
+  }
+
+  /** The offsets of those that have been passed over. */
+  SortedSet<Long> unreadablePages() {
+    return Collections.unmodifiableSortedSet(unreadable);
   }
 
   long size() throws IOException {
@@ -86,10 +112,10 @@ final class CopyFile implements Closeable {
   Frames read(long offset, long limit, int maxBytes, long firstNumber) throws IOException {
     long available = Math.max(Math.min(limit, size()) - offset, 0);
     ByteBuffer bytes =
-        bytesAt(offset, (int) Math.min(available, Math.max(maxBytes, Frames.HEADER_BYTES)));
+        readableAt(offset, (int) Math.min(available, Math.max(maxBytes, Frames.HEADER_BYTES)));
     int firstSize = Frames.sizeAt(bytes, 0);
     if (firstSize > bytes.limit() && firstSize <= available) {
-      bytes = bytesAt(offset, firstSize);
+      bytes = readableAt(offset, firstSize);
     }
     return Frames.validPrefix(segment, firstNumber, bytes);
   }
@@ -139,7 +165,10 @@ final class CopyFile implements Closeable {
         && beginsFrame(afterFirst, end)) {
       return afterFirst; // only a payload is damaged, as is usual
     }
-    long found = sharing.find(offset, end, () -> search(offset, end));
+    Found shared =
+        sharing.find(offset, end, () -> new Found(search(offset, end), Set.copyOf(unreadable)));
+    // Each caller judges for itself whether the disk still fails.
+    long found = unreadable.containsAll(shared.unreadable) ? shared.offset : search(offset, end);
     // What an earlier search found may have rotted since.
     return found < 0 || beginsFrame(found, end) ? found : nextValid(found + 1, end);
   }
@@ -191,7 +220,8 @@ final class CopyFile implements Closeable {
             window
                 .clear()
                 .limit(size > SEEK_WINDOW_BYTES / 8 ? Frames.HEADER_BYTES : SEEK_WINDOW_BYTES),
-            at);
+            at,
+            false);
         windowAt = at;
       }
       size = Frames.sizeAt(window, (int) (at - windowAt));
@@ -258,18 +288,49 @@ final class CopyFile implements Closeable {
   }
 
   private ByteBuffer bytesAt(long offset, int length) throws IOException {
-    return fill(ByteBuffer.allocate(length), offset);
+    return fill(ByteBuffer.allocate(length), offset, false);
+  }
+
+  /** Ends before the first page that cannot be read, where others have zeros for it. */
+  private ByteBuffer readableAt(long offset, int length) throws IOException {
+    return fill(ByteBuffer.allocate(length), offset, true);
   }
 
   /** Reads up to the buffer's limit, and lowers that if the file ends first. */
-  private ByteBuffer fill(ByteBuffer bytes, long offset) throws IOException {
+  private ByteBuffer fill(ByteBuffer bytes, long offset, boolean stopsAtError) throws IOException {
     int at = 0;
-    while (at < bytes.limit()) {
-      int read = disk.read(channel, transferAt(bytes, at), offset + at);
-      if (read < 0) {
-        break;
+    for (boolean byPages = !unreadable.isEmpty(); at < bytes.limit(); ) {
+      long page = offset + at - (offset + at) % PAGE_BYTES;
+      int inPage = (int) Math.min(page + PAGE_BYTES - offset, bytes.limit()) - at;
+      if (unreadable.contains(page)) {
+        if (stopsAtError) {
+          break;
+        }
+        bytes.put(at, new byte[inPage]);
+        at += inPage;
+        continue;
       }
-      at += read;
+      try {
+        int read =
+            disk.read(
+                channel, byPages ? bytes.slice(at, inPage) : transferAt(bytes, at), offset + at);
+        if (read < 0) {
+          break;
+        }
+        at += read;
+      } catch (IOException e) {
+        // The JDK has a class for a close and for an interrupt, and none for EIO.
+        if (!passesErrors || e.getClass() != IOException.class) {
+          throw e;
+        }
+        if (byPages && offset + at >= size()) {
+          break;
+        }
+        if (byPages) {
+          unreadable.add(page);
+        }
+        byPages = true;
+      }
     }
     return bytes.limit(at);
   }

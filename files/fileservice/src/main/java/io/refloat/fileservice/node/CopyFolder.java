@@ -19,9 +19,12 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +45,7 @@ final class CopyFolder implements AutoCloseable {
   private final Path identity;
   private final FolderLock lock;
   private final VersionGate clusterVersion;
+  private volatile IntConsumer onBucketGone = _ -> {};
 
   private CopyFolder(Disk disk, Path root, FolderLock lock, VersionGate clusterVersion) {
     this.clusterVersion = clusterVersion;
@@ -183,10 +187,21 @@ final class CopyFolder implements AutoCloseable {
       if (left == 0 || (lock.look() == FolderLock.Found.NOTHING && Files.notExists(identity))) {
         throw new IOException("its folder has been emptied; restart the node");
       }
-      if (left < BUCKETS) {
+      int[] gone = IntStream.range(0, BUCKETS).filter(it -> Files.notExists(bucket(it))).toArray();
+      if (gone.length > 0) {
+        Arrays.stream(gone).forEach(onBucketGone);
         makeBuckets();
       }
     }
+  }
+
+  /** Tells {@code listener} of each bucket that is about to be made again. */
+  void whenBucketIsGone(IntConsumer listener) {
+    onBucketGone = listener;
+  }
+
+  static boolean isInBucket(SegmentId segment, int bucket) {
+    return Math.floorMod(segment.random(), BUCKETS) == bucket;
   }
 
   /** The file that belongs to the {@link DiskProbe}. */

@@ -9,12 +9,14 @@ import java.io.UncheckedIOException;
 import java.nio.channels.ClosedByInterruptException;
 import java.nio.file.FileAlreadyExistsException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -47,6 +49,7 @@ final class CopyStore {
 
   private volatile Consumer<SegmentId> onChange = _ -> {};
   private volatile long shunnedUntilNanos;
+  private final AtomicInteger lostBuckets = new AtomicInteger();
 
   CopyStore(Environment environment, CopyFolder folder) {
     this.environment = environment;
@@ -54,6 +57,22 @@ final class CopyStore {
     this.unrecorded = new UnrecordedLengths();
     this.tokens = environment.secureRandom();
     this.shunnedUntilNanos = environment.nanos();
+    folder.whenBucketIsGone(this::loseBucket);
+  }
+
+  /** Only the catalog knows what it held. A writer must not go on in a file that has no name. */
+  private void loseBucket(int bucket) {
+    log.warn("Bucket {} has been removed. Any copies that it held will be made again", bucket);
+    live.keySet().stream()
+        .filter(it -> CopyFolder.isInBucket(it, bucket))
+        .sorted(Comparator.comparingLong(SegmentId::random))
+        .forEach(this::forget);
+    lostBuckets.incrementAndGet();
+  }
+
+  /** How many have been removed from outside since this process started. */
+  int lostBuckets() {
+    return lostBuckets.get();
   }
 
   /**

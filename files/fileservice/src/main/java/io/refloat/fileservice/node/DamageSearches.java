@@ -1,6 +1,7 @@
 package io.refloat.fileservice.node;
 
 import io.refloat.environment.Environment;
+import io.refloat.fileservice.node.CopyFile.Found;
 import io.refloat.fileservice.segment.SegmentId;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -30,7 +31,7 @@ final class DamageSearches {
   private final Environment environment;
   private final CopyStore store;
   private final CopyFolder folder;
-  private final Map<Question, CompletableFuture<Long>> searches = new ConcurrentHashMap<>();
+  private final Map<Question, CompletableFuture<Found>> searches = new ConcurrentHashMap<>();
 
   DamageSearches(Environment environment, CopyStore store, CopyFolder folder) {
     this.environment = environment;
@@ -52,14 +53,14 @@ final class DamageSearches {
             (offset, end, search) -> share(new Question(segment, version, offset, end), search));
   }
 
-  private long share(Question question, DiskThreads.Work<Long> search) throws IOException {
-    var result = new CompletableFuture<Long>();
-    CompletableFuture<Long> earlier = searches.putIfAbsent(question, result);
+  private Found share(Question question, DiskThreads.Work<Found> search) throws IOException {
+    var result = new CompletableFuture<Found>();
+    CompletableFuture<Found> earlier = searches.putIfAbsent(question, result);
     if (earlier != null) {
       return join(earlier);
     }
     long beganNanos = environment.nanos();
-    long found;
+    Found found;
     try {
       found = search.run();
     } catch (IOException | RuntimeException | Error e) {
@@ -76,7 +77,7 @@ final class DamageSearches {
     return found;
   }
 
-  private long join(CompletableFuture<Long> search) throws IOException {
+  private Found join(CompletableFuture<Found> search) throws IOException {
     try {
       return environment.await(search, LONGEST_JOIN);
     } catch (InterruptedException e) {

@@ -27,6 +27,10 @@ final class FileNodeErrors {
     return refusal(Status.DATA_LOSS, "segment " + segment + " has no valid frame at " + offset);
   }
 
+  static StatusRuntimeException unreadable(SegmentId segment, long offset) {
+    return refusal(Status.DATA_LOSS, "segment " + segment + " has a bad sector at " + offset);
+  }
+
   /** Only once the node's own copy has been found wanting. */
   static StatusRuntimeException noSource(SegmentId segment, List<String> failures) {
     return refusal(Status.DATA_LOSS, "no source can supply segment " + segment + ": " + failures);

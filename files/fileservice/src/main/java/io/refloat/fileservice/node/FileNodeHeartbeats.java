@@ -147,7 +147,8 @@ final class FileNodeHeartbeats {
     reports.forEach((segment, length) -> heartbeat.addDamaged(segment.withLength(length)));
     heartbeat
         .addAllAcknowledged(store.unrecorded().toList().getSegmentsList())
-        .setKnownKeepers(keepersHash);
+        .setKnownKeepers(keepersHash)
+        .setLostBuckets(store.lostBuckets());
     timing.calling();
     try {
       heartbeat.setCatalog(catalog.id(patience));

@@ -242,6 +242,10 @@ final class ReadCalls implements AutoCloseable {
             .setSkipped(offset - request.getOffset())
             .build();
       }
+      if (!file.unreadablePages().isEmpty()) { // which may pass, and so is no damage
+        throw new IOException(
+            "segment " + segment + " cannot be read at " + file.unreadablePages().first());
+      }
     } catch (IOException e) {
       scrubber.suspect(segment);
       throw e;
@@ -266,7 +270,9 @@ final class ReadCalls implements AutoCloseable {
       if (++count % MOST_OPEN == 0) {
         close();
       }
-      CopyFile file = all.register(toSeek ? searches.open(segment) : folder.openToRead(segment));
+      CopyFile file =
+          all.register(
+              (toSeek ? searches.open(segment) : folder.openToRead(segment)).passingErrors());
       bySegment.put(segment, file);
       return file;
     }

@@ -37,6 +37,7 @@ final class InventorySchedule {
     final long boot;
     boolean known;
     int failures;
+    int lostBuckets;
     long dueNanos;
 
     Turn(long boot, long dueNanos) {
@@ -75,6 +76,16 @@ final class InventorySchedule {
   synchronized void failed(NodeRecord node) {
     Turn turn = turnOf(node);
     turn.dueNanos = environment.nanos() + RETRIES.after(++turn.failures).toNanos();
+  }
+
+  /** A count that has risen is as bad as a restart. */
+  synchronized void noteLostBuckets(NodeRecord node, int count) {
+    Turn turn = turnOf(node);
+    if (count > turn.lostBuckets) {
+      turn.lostBuckets = count;
+      turn.known = false;
+      turn.dueNanos = environment.nanos();
+    }
   }
 
   /** The node holds a copy that is no longer listed there. Readers get a while to learn of that. */

@@ -133,6 +133,11 @@ public final class Repair implements AutoCloseable {
     };
   }
 
+  /** So many folders of copies have been removed from a node's disk since it started. */
+  public void reportLostBuckets(NodeRecord node, int count) {
+    inventories.schedule().noteLostBuckets(node, count);
+  }
+
   /** A node that counts as dead has given a sign of life, so its copies are not lost. */
   public void heardOf(String node) {
     fleet.heardOf(node);

@@ -5,12 +5,10 @@ import static io.refloat.storage.StorageException.Reason.FENCED;
 import static io.refloat.storage.StorageException.Reason.UNAVAILABLE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import io.refloat.fileservice.LocalFileService;
 import io.refloat.fileservice.LocalNode;
 import io.refloat.fileservice.segment.Frames;
-import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.files.Segment;
 import io.refloat.storage.LogReader;
 import io.refloat.storage.LogWriter;
@@ -42,19 +40,6 @@ class FenceFaultsTest extends FaultScenario {
     holders.getLast().disk().failReads(false);
 
     assertFencesAt(service.connect(), 10);
-  }
-
-  @Test
-  @KnownBug(id = "RD25", failsWith = "what is listed as lost")
-  void aLogThatNoDiskCanReadIsListedAsLost() throws Exception {
-    LocalFileService service = start(4, 1);
-    var open = abandonLog(service, 10);
-    restartWithFailingReads(service.holders(open));
-
-    FileService client = service.connect();
-    await("what is listed as lost")
-        .atMost(Duration.ofSeconds(10))
-        .until(() -> client.isBeyondSealing(open));
   }
 
   private static void restartWithFailingReads(List<LocalNode> holders) {

@@ -11,10 +11,10 @@ import io.refloat.coordinator.operations.Refusal;
 import io.refloat.coordinator.placement.ReportedLoads;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
-import io.refloat.coordinator.state.Loss;
 import io.refloat.coordinator.state.RowKey;
 import io.refloat.coordinator.state.TableState;
 import io.refloat.coordinator.upgrade.VersionSurvey;
+import io.refloat.environment.Feature;
 import io.refloat.procedure.Engine;
 import io.refloat.procedure.OverloadedException;
 import io.refloat.procedure.ProcedureId;
@@ -48,6 +48,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 
 /** Operators submit operations, follow them, and ask how the cluster is. */
 public final class AdminService {
@@ -235,14 +236,18 @@ public final class AdminService {
       return CompletableFuture.completedFuture(OperationParser.operation(request));
     }
     List<String> paths = OperationParser.lostPaths(request);
+    boolean areOff = request.getAbandonLost().getServersAreOff();
     return engine
-        .transact(view -> view.submitted(token).isPresent())
-        .thenCompose(
-            retry ->
-                retry
-                    ? CompletableFuture.completedFuture(List.<Loss>of())
-                    : checks.acceptLossesAmong(paths))
-        .thenApply(AbandonLost::new);
+        .<Supplier<CompletableFuture<AbandonLost>>>transact(
+            view -> {
+              if (view.submitted(token).isPresent()) {
+                return () -> CompletableFuture.completedFuture(new AbandonLost(List.of()));
+              }
+              boolean cannotStore = !view.state().allows(Feature.ORDERS_NAME_SILENT_NODES);
+              return () -> checks.orderFor(paths, areOff, cannotStore);
+            })
+        .thenCompose(Supplier::get)
+        .thenApply(Refusable.class::cast);
   }
 
   public CompletableFuture<Operation> getOperation(GetOperationRequest request) {

@@ -3,11 +3,11 @@ package io.refloat.coordinator.api;
 import io.grpc.Status;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.core.Term;
+import io.refloat.coordinator.operations.AbandonLost;
 import io.refloat.coordinator.recovery.LossClaims;
 import io.refloat.coordinator.state.ClusterImage;
 import io.refloat.coordinator.state.IncarnationId;
 import io.refloat.coordinator.state.Invariants;
-import io.refloat.coordinator.state.Loss;
 import io.refloat.procedure.log.ProcedureLogPaths;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.admin.CheckReply;
@@ -62,12 +62,12 @@ public final class CheckService {
               .transact(view -> new Moment(view.state().image(), view.running() + view.queued()))
               .thenCompose(moment -> inBackground(() -> verify(moment)));
     }
-    return latest.copy();
+    return latest.thenApply(it -> it.toBuilder().setLosses(withClaims(it.getLosses())).build());
   }
 
   public synchronized CompletableFuture<ListLossesReply> listLosses(ListLossesRequest request) {
     if (request.getThorough()) {
-      return check().thenApply(it -> withClaims(it.getLosses()));
+      return check().thenApply(CheckReply::getLosses);
     }
     if (latestGlance == null || latestGlance.isDone()) {
       latestGlance = inBackground(losses::glance);
@@ -83,13 +83,25 @@ public final class CheckService {
     term.engine().post(new SourceCheck(losses, order)::run);
   }
 
-  public void accept(Effect.AcceptMissingEnds order) {
+  public void accept(Effect.AcceptLosses order) {
     term.engine().post(new LossAcceptance(losses, order)::run);
   }
 
-  /** Those of the paths that are lost just now, which an operator is giving up. */
-  CompletableFuture<List<Loss>> acceptLossesAmong(List<String> paths) {
-    return inBackground(() -> losses.acceptAmong(Set.copyOf(paths)));
+  /**
+   * The order to give up those of the paths that are lost just now. A cluster that {@code
+   * cannotStore} its consent in the operation has storage record that at once.
+   */
+  CompletableFuture<AbandonLost> orderFor(
+      List<String> paths, boolean serversAreOff, boolean cannotStore) {
+    return inBackground(
+        () -> {
+          AbandonLost order = losses.orderFor(Set.copyOf(paths), serversAreOff);
+          if (cannotStore) {
+            losses.accept(order.losses(), order.consent().orElseThrow());
+            return new AbandonLost(order.losses());
+          }
+          return order;
+        });
   }
 
   private CheckReply verify(Moment moment) {

@@ -5,13 +5,14 @@ import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.recovery.ReceiptChecker;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.Loss;
 import io.refloat.procedure.Transaction;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 
-/** Carries out one {@link Effect.AcceptMissingEnds}, and tries again while storage is silent. */
-record LossAcceptance(LossSurvey losses, Effect.AcceptMissingEnds order) {
+/** Carries out one {@link Effect.AcceptLosses}, and tries again while storage is silent. */
+record LossAcceptance(LossSurvey losses, Effect.AcceptLosses order) {
   private static final Duration PAUSE = Duration.ofSeconds(1);
 
   void run(Transaction<ClusterState, ClusterChange, Effect> transaction) {
@@ -21,8 +22,11 @@ record LossAcceptance(LossSurvey losses, Effect.AcceptMissingEnds order) {
   }
 
   private List<String> tellStorage() {
-    losses.acceptCutOffAmong(Set.copyOf(order.paths()));
-    return order.paths();
+    order.consent().ifPresent(it -> losses.accept(order.losses(), it));
+    List<String> logs =
+        order.losses().stream().filter(it -> it.kind() == Loss.Kind.LOG).map(Loss::path).toList();
+    losses.acceptCutOffAmong(Set.copyOf(logs));
+    return logs;
   }
 
   private void told(

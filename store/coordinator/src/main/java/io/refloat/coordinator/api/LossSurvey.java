@@ -1,6 +1,7 @@
 package io.refloat.coordinator.api;
 
 import io.refloat.coordinator.core.Term;
+import io.refloat.coordinator.operations.AbandonLost;
 import io.refloat.coordinator.recovery.LossClaims;
 import io.refloat.coordinator.state.CheckpointRef;
 import io.refloat.coordinator.state.ClusterImage;
@@ -15,6 +16,7 @@ import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.admin.ListLossesReply;
 import io.refloat.storage.FencedLog.Span;
 import io.refloat.storage.LogReader;
+import io.refloat.storage.LossConsent;
 import io.refloat.storage.LostData;
 import io.refloat.storage.LostData.Entries;
 import io.refloat.storage.StorageException;
@@ -67,24 +69,45 @@ record LossSurvey(Term term, Predicate<IncarnationId> isBeingGivenUp, LossClaims
   }
 
   /**
-   * Those of the paths that are lost, once storage has recorded which of their nodes are silent.
+   * The operation that would give up those of the paths that are lost. It has no effect until that
+   * commits.
+   *
+   * @throws IllegalArgumentException if a server may go on writing one of the logs
    */
-  List<Loss> acceptAmong(Set<String> paths) {
+  AbandonLost orderFor(Set<String> paths, boolean serversAreOff) {
+    var consent = new LossConsent(term.storage().silentNodes(), serversAreOff);
     var losses = new ArrayList<>(among(paths));
-    var salvaged = new HashSet<StoragePath>();
     for (Loss loss : losses) {
-      salvaged.add(new StoragePath(loss.path()));
-      if (loss.kind() == Loss.Kind.RUNS) { // whose edits are then sought in the log
-        salvaged.add(new StoragePath(StorageLayout.serverLog(loss.server().value())));
+      if (loss.kind() == Loss.Kind.LOG
+          && !loss.server().equals(IncarnationId.NONE)
+          && !serversAreOff) {
+        Optional<String> why = term.storage().whyWriterMayGoOn(new StoragePath(loss.path()));
+        if (why.isPresent()) {
+          throw new IllegalArgumentException("cannot give up " + loss.path() + ": " + why.get());
+        }
       }
     }
-    term.storage().acceptLoss(salvaged);
     for (String path : new TreeSet<>(paths)) {
       if (claims.contains(path)) {
         losses.add(new Loss(Loss.Kind.LOG, path, IncarnationId.NONE));
       }
     }
-    return losses;
+    return new AbandonLost(losses, List.of(), Optional.of(consent));
+  }
+
+  /** Has storage pass over the silent nodes when it salvages these. */
+  void accept(List<Loss> losses, LossConsent consent) {
+    var salvaged = new HashSet<StoragePath>();
+    for (Loss loss : losses) {
+      boolean hasServer = !loss.server().equals(IncarnationId.NONE);
+      if (hasServer || loss.kind() == Loss.Kind.SORTED_FILE) {
+        salvaged.add(new StoragePath(loss.path()));
+      }
+      if (loss.kind() == Loss.Kind.RUNS) { // whose edits are then sought in the log
+        salvaged.add(new StoragePath(StorageLayout.serverLog(loss.server().value())));
+      }
+    }
+    term.storage().acceptLoss(salvaged, consent);
   }
 
   /** Some of the paths may be claims, whose names storage would not take. */

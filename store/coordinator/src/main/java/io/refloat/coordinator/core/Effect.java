@@ -1,12 +1,15 @@
 package io.refloat.coordinator.core;
 
 import io.refloat.coordinator.state.IncarnationId;
+import io.refloat.coordinator.state.Loss;
 import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.TableId;
 import io.refloat.coordinator.state.Transfer;
 import io.refloat.environment.ClusterVersion;
 import io.refloat.procedure.ProcedureId;
+import io.refloat.storage.LossConsent;
 import java.util.List;
+import java.util.Optional;
 
 /** Something to do in the world, once all that led to it is durable. */
 public sealed interface Effect {
@@ -17,8 +20,12 @@ public sealed interface Effect {
   record SalvageLog(IncarnationId server, long operation, boolean tailGivenUp, List<Long> lostRuns)
       implements Effect {}
 
-  /** Gives up what copies, clients or servers miss of these logs, and answers the operation. */
-  record AcceptMissingEnds(ProcedureId operation, List<String> paths) implements Effect {}
+  /**
+   * Gives up the consent's nodes, and what copies, clients or servers miss of the logs. Then it
+   * answers the operation.
+   */
+  record AcceptLosses(ProcedureId operation, List<Loss> losses, Optional<LossConsent> consent)
+      implements Effect {}
 
   /** Hands a table's schema to its servers, until {@link Change.SchemaSpread} is recorded. */
   record SpreadSchema(TableId table, long version) implements Effect {}

@@ -24,7 +24,6 @@ import io.refloat.coordinator.operations.UndrainServer;
 import io.refloat.coordinator.recovery.RecoverServer;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
-import io.refloat.coordinator.state.Loss;
 import io.refloat.coordinator.state.TableSettings;
 import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.VersionRange;
@@ -40,8 +39,6 @@ final class ProcedureCodec implements Codec<Procedure<ClusterState, ClusterChang
   private static final int CREATE_WITH_SETTINGS = 121;
   private static final int ALTER_WITH_SETTINGS = 122;
 
-  private static final List<Loss.Kind> LOSSES =
-      List.of(Loss.Kind.SORTED_FILE, Loss.Kind.LOG, Loss.Kind.RUNS);
   private static final List<Expectation> EXPECTATIONS =
       List.of(Expectation.EITHER, Expectation.PRESENT, Expectation.ABSENT);
 
@@ -57,10 +54,7 @@ final class ProcedureCodec implements Codec<Procedure<ClusterState, ClusterChang
         out -> {
           switch (procedure) {
             case RecoverServer(var server, var name) -> out.number(1).server(server).text(name);
-            case AbandonLost(var losses, var shards) ->
-                out.number(40)
-                    .list(losses, ProcedureCodec::write)
-                    .list(shards, StateEncoder::shardId);
+            case AbandonLost order -> AbandonLostCodec.write(order, out);
             case SnapshotOperation operation -> SnapshotOperationCodec.write(operation, out);
             case StageFiles operation -> LoadCodec.writeStage(out, operation);
             case AttachFiles operation -> LoadCodec.writeAttach(out, operation);
@@ -74,16 +68,6 @@ final class ProcedureCodec implements Codec<Procedure<ClusterState, ClusterChang
             default -> throw new IllegalArgumentException("cannot store " + procedure);
           }
         });
-  }
-
-  private static void write(StateEncoder out, Loss loss) {
-    out.choice(loss.kind(), LOSSES).text(loss.path()).server(loss.server()).number(0);
-  }
-
-  private static Loss loss(StateDecoder in) {
-    var loss = new Loss(in.choice(LOSSES), in.text(), in.server());
-    in.number(); // where earlier releases cut a log
-    return loss;
   }
 
   private static void write(StateEncoder out, FamilyAlteration change) {
@@ -211,7 +195,7 @@ final class ProcedureCodec implements Codec<Procedure<ClusterState, ClusterChang
       case 30 -> new DrainServer(in.text());
       case 31 -> new UndrainServer(in.text());
       case 32 -> new SwitchAutomation(in.automation(), in.flag());
-      case 40 -> new AbandonLost(in.list(ProcedureCodec::loss), in.list(StateDecoder::shardId));
+      case AbandonLostCodec.PLAIN, AbandonLostCodec.WITH_CONSENT -> AbandonLostCodec.read(tag, in);
       case 50 -> new FinalizeUpgrade(new ClusterVersion(in.integer()), in.text()).under(supported);
       case SnapshotOperationCodec.CREATE,
           SnapshotOperationCodec.DELETE,

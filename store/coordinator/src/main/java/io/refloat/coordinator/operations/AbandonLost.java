@@ -19,6 +19,7 @@ import io.refloat.procedure.Plan;
 import io.refloat.procedure.Resource;
 import io.refloat.procedure.Step;
 import io.refloat.protocol.StorageLayout;
+import io.refloat.storage.LossConsent;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -35,10 +36,12 @@ import java.util.stream.Stream;
  * would hold that lock for ever. Like a recovery, it changes no shard's goal.
  *
  * @param shards those that suffered, once they have been relieved of the losses
+ * @param consent until storage has recorded it
  */
-public record AbandonLost(List<Loss> losses, List<ShardId> shards) implements Refusable {
+public record AbandonLost(List<Loss> losses, List<ShardId> shards, Optional<LossConsent> consent)
+    implements Refusable {
   public AbandonLost(List<Loss> losses) {
-    this(losses, List.of());
+    this(losses, List.of(), Optional.empty());
   }
 
   @Override
@@ -58,9 +61,12 @@ public record AbandonLost(List<Loss> losses, List<ShardId> shards) implements Re
 
   /** A log may also have the edits of lost runs. One that was not named must get a true fence. */
   private Next salvageLogs(Step<ClusterState, ClusterChange, Effect> step) {
-    List<String> logs = ofKind(losses, Loss.Kind.LOG).map(Loss::path).toList();
-    if (!logs.isEmpty() && !step.isAnswered()) {
-      return step.send(new Effect.AcceptMissingEnds(step.id(), logs)).waitFor(step.id());
+    boolean hasLogs = ofKind(losses, Loss.Kind.LOG).findAny().isPresent();
+    if ((hasLogs || consent.isPresent()) && !step.isAnswered()) {
+      return step.send(new Effect.AcceptLosses(step.id(), losses, consent)).waitFor(step.id());
+    }
+    if (consent.isPresent()) { // A successor must not put it back over that of a later order.
+      step.remember(new AbandonLost(losses));
     }
     ClusterState state = step.state();
     long operation = step.id().value();
@@ -105,7 +111,9 @@ public record AbandonLost(List<Loss> losses, List<ShardId> shards) implements Re
       }
     }
     markSnapshots(step);
-    return step.remember(new AbandonLost(losses, hit.stream().map(ShardState::id).toList())).done();
+    return step.remember(
+            new AbandonLost(losses, hit.stream().map(ShardState::id).toList(), Optional.empty()))
+        .done();
   }
 
   /** Only an owner can salvage a file, so a snapshot stays damaged. */

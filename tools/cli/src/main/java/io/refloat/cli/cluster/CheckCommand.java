@@ -1,5 +1,7 @@
 package io.refloat.cli.cluster;
 
+import static java.util.stream.Collectors.joining;
+
 import io.refloat.cli.frame.ClientCommand;
 import io.refloat.cli.frame.CommandFailure;
 import io.refloat.cli.operations.LossListing;
@@ -7,6 +9,7 @@ import io.refloat.client.RefloatClient;
 import io.refloat.protocol.admin.CheckReply;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import picocli.CommandLine.Command;
 
 /** {@code refloat check}. */
@@ -15,30 +18,60 @@ import picocli.CommandLine.Command;
     description = {
       "Verify the cluster's invariants, and change nothing. It is safe under load and in a recovery.",
       "Shards must cover each table exactly, each with one live owner or a recovery; every file and"
-          + " log that they need must exist; and no operation may have left anything half done."
+          + " log that they need must exist; and no operation may have left anything half done.",
+      "It exits with 1 for a violation, and with 3 if there is none but a caller claims a loss."
     },
     footer = "refloat check")
 public final class CheckCommand extends ClientCommand {
+  private static final int IN_DOUBT_EXIT_CODE = 3;
+
   @Override
   protected void run(RefloatClient client) {
     output().progress("checking");
     CheckReply reply = client.admin().check();
+    Verdict verdict = Verdict.of(reply);
     var report =
         new Verification(
-            reply.getFound() == 0,
+            verdict == Verdict.SOUND,
+            verdict.name().toLowerCase(Locale.ROOT),
             reply.getShards(),
             reply.getFiles(),
             reply.getLiveOperations(),
             List.copyOf(reply.getViolationsList()),
             LossListing.of(reply.getLosses()));
     output().result(report, report::text);
-    if (!report.ok()) {
+    if (verdict == Verdict.VIOLATED) {
       throw new CommandFailure("violations found: " + reply.getFound());
+    }
+    if (verdict == Verdict.IN_DOUBT) {
+      String claimants =
+          report.lost().claims().stream()
+              .map(LossListing.Claim::reporter)
+              .distinct()
+              .collect(joining(", "));
+      throw new CommandFailure("in doubt: losses are claimed by " + claimants, IN_DOUBT_EXIT_CODE);
+    }
+  }
+
+  private enum Verdict {
+    SOUND,
+    /**
+     * A true report of a loss looks just like a false one, if its caller could not have written.
+     */
+    IN_DOUBT,
+    VIOLATED;
+
+    static Verdict of(CheckReply reply) {
+      if (reply.getFound() > 0) {
+        return VIOLATED;
+      }
+      return reply.getLosses().getClaimsCount() > 0 ? IN_DOUBT : SOUND;
     }
   }
 
   private record Verification(
       boolean ok,
+      String verdict,
       int shards,
       int files,
       int liveOperations,
@@ -52,7 +85,7 @@ public final class CheckCommand extends ClientCommand {
       if (liveOperations > 0) {
         lines.add("Operations are live, so work that is half done was not looked for.");
       }
-      if (lost.total() > 0) {
+      if (lost.total() > 0 || !lost.claims().isEmpty()) {
         lines.add("\n" + lost.text(Integer.MAX_VALUE));
       }
       return String.join("\n", lines);

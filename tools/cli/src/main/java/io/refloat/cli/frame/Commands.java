@@ -24,7 +24,7 @@ import picocli.CommandLine.TypeConversionException;
 
 /** A tree of commands, which all get the same options, style of help and way of failing. */
 public final class Commands {
-  private static final int FAILED = 1;
+  static final int FAILED = 1;
   private static final int MISUSED = 2;
 
   /** What Java makes of any byte that it cannot decode, so that different keys would become one. */
@@ -137,7 +137,7 @@ public final class Commands {
   private int failed(Exception failure) {
     LoggerFactory.getLogger(Commands.class).debug("The command failed", failure);
     output.failure(describe(failure));
-    return FAILED;
+    return failure instanceof CommandFailure known ? known.exitCode() : FAILED;
   }
 
   private static String describe(Throwable failure) {

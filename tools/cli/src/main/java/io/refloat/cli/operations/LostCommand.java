@@ -52,6 +52,12 @@ public final class LostCommand {
     @Option(names = "--yes", description = "Confirm that the data is to be given up.")
     private boolean confirmed;
 
+    @Option(
+        names = "--server-is-off",
+        description =
+            "Vouch that the servers which wrote those logs no longer run. One that is only cut off would go on acknowledging writes.")
+    private boolean serverIsOff;
+
     @Override
     OperationRequest request(Admin admin) {
       if (all != paths.isEmpty()) {
@@ -77,7 +83,9 @@ public final class LostCommand {
       if (lost.isEmpty()) {
         throw new CommandFailure("no shard needs anything that is lost");
       }
-      return OperationRequest.abandonLost(lost);
+      return serverIsOff
+          ? OperationRequest.abandonLostWithServersOff(lost)
+          : OperationRequest.abandonLost(lost);
     }
   }
 }

@@ -10,6 +10,9 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** All that the catalog replicates. One thread changes it, and any thread may read it. */
 public final class CatalogState {
+  /** The counter that rises when a log is given up whose writer no fence could reach. */
+  public static final String LOGS_GIVEN_UP = "given-up/logs";
+
   private final Namespace namespace;
   private final Map<String, Generation> generations = new ConcurrentHashMap<>();
   private final Map<String, Absence> absences = new ConcurrentHashMap<>();

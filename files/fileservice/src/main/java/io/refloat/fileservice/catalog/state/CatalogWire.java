@@ -68,6 +68,13 @@ public final class CatalogWire {
         .build();
   }
 
+  /** With what only the table knows of it. */
+  public static NodeInfo of(NodeRecord node, NodeTable table) {
+    return of(node).toBuilder()
+        .setAliveSince(table.aliveSince().getOrDefault(node.name(), 0L))
+        .build();
+  }
+
   public static Segment of(StoredSegment segment) {
     var message = Segment.newBuilder().setId(segment.id().toProto());
     for (int i = 0; i < segment.nodes().size(); i++) {
@@ -80,7 +87,8 @@ public final class CatalogWire {
           message
               .setUnused(open.unused())
               .addAllKeepers(open.keepers())
-              .setAcknowledged(open.acknowledged());
+              .setAcknowledged(open.acknowledged())
+              .setKnownNodes(open.knownNodes());
     }
     return message.build();
   }
@@ -114,7 +122,8 @@ public final class CatalogWire {
         false,
         segment.getUnused(),
         nodes(segment.getKeepersList()),
-        length(segment.getAcknowledged()));
+        length(segment.getAcknowledged()),
+        segment.getKnownNodes());
   }
 
   static Sealed sealed(Segment segment) {

@@ -1,5 +1,6 @@
 package io.refloat.fileservice.catalog.state;
 
+import io.refloat.environment.Feature;
 import io.refloat.fileservice.catalog.state.CatalogState.Generation;
 import io.refloat.fileservice.catalog.state.NamespaceEntry.StoredFile;
 import io.refloat.fileservice.catalog.state.NamespaceEntry.StoredLog;
@@ -8,6 +9,7 @@ import io.refloat.fileservice.copysets.Copysets;
 import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.protocol.files.AdvanceGenerationRequest;
 import io.refloat.protocol.files.Log;
+import io.refloat.protocol.files.NodeInfo;
 import io.refloat.protocol.files.Segment;
 import io.refloat.protocol.files.group.SnapshotBlock;
 import io.refloat.protocol.files.group.SnapshotBlock.Name;
@@ -95,8 +97,9 @@ public final class FrozenState implements AutoCloseable {
             .setCopysets(state.copysets().toProto())
             .addAllUnheard(state.unheard().all())
             .setRepair(state.repairPolicy().toProto());
+    boolean datesNodes = VersionCounter.versionIn(state).allows(Feature.SEGMENTS_DATE_THEIR_WRITER);
     for (NodeRecord node : state.nodes().all()) {
-      totals.addNodes(CatalogWire.of(node));
+      totals.addNodes(datesNodes ? CatalogWire.of(node, state.nodes()) : CatalogWire.of(node));
       Duration absence = state.absenceOf(node.name());
       if (absence.isPositive()) {
         totals
@@ -119,8 +122,6 @@ public final class FrozenState implements AutoCloseable {
   }
 
   private static CatalogState stateOf(Totals totals, int names) {
-    var nodes = new TreeMap<String, NodeRecord>();
-    totals.getNodesList().forEach(node -> nodes.put(node.getName(), CatalogWire.from(node)));
     var generations = new HashMap<String, Generation>();
     for (AdvanceGenerationRequest last : totals.getGenerationsList()) {
       generations.put(last.getCounter(), new Generation(last.getExpected() + 1, last.getCaller()));
@@ -128,7 +129,7 @@ public final class FrozenState implements AutoCloseable {
     var state =
         new CatalogState(
             new IdRegister(totals.getFirstEra(), totals.getEra(), names),
-            new NodeTable(totals.getNodesVersion(), Collections.unmodifiableNavigableMap(nodes)),
+            nodesOf(totals),
             generations);
     state.setCopysets(new Copysets(totals.getCopysets()));
     state.setRepair(totals.getRepair());
@@ -140,6 +141,17 @@ public final class FrozenState implements AutoCloseable {
           absence.getNode(), Duration.ofMillis(absence.getMillis() - absence.getAnsweredAt()));
     }
     return state;
+  }
+
+  private static NodeTable nodesOf(Totals totals) {
+    long version = totals.getNodesVersion();
+    var nodes = new TreeMap<String, NodeRecord>();
+    var since = new HashMap<String, Long>();
+    for (NodeInfo node : totals.getNodesList()) {
+      nodes.put(node.getName(), CatalogWire.from(node));
+      since.put(node.getName(), node.getAliveSince() == 0 ? version : node.getAliveSince());
+    }
+    return new NodeTable(version, Collections.unmodifiableNavigableMap(nodes), List.of(), since);
   }
 
   private static Name nameOf(Map.Entry<String, NamespaceEntry> entry) {

@@ -1,10 +1,13 @@
 package io.refloat.fileservice.catalog.state;
 
+import com.google.common.collect.Maps;
 import io.refloat.fileservice.copysets.Topology;
 import io.refloat.protocol.files.Retirement;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -15,14 +18,18 @@ import org.jspecify.annotations.Nullable;
  * Every file node that ever registered, by name. Immutable; {@code version} counts the changes.
  *
  * @param lastChanged the node of each of the latest changes, newest first. No snapshot holds it
+ * @param aliveSince for a live node, a version from which on it has been alive at its address
  */
 public record NodeTable(
-    long version, NavigableMap<String, NodeRecord> byName, List<String> lastChanged) {
+    long version,
+    NavigableMap<String, NodeRecord> byName,
+    List<String> lastChanged,
+    Map<String, Long> aliveSince) {
   static final NodeTable EMPTY = new NodeTable(1, Collections.emptyNavigableMap());
 
   /** A table that does not know how it came to be. */
   public NodeTable(long version, NavigableMap<String, NodeRecord> byName) {
-    this(version, byName, List.of());
+    this(version, byName, List.of(), Maps.transformValues(byName, _ -> version));
   }
 
   public Collection<NodeRecord> all() {
@@ -51,13 +58,18 @@ public record NodeTable(
 
   NodeTable with(NodeRecord node) {
     var changed = new TreeMap<>(byName);
-    if (node.equals(changed.put(node.name(), node))) {
+    NodeRecord before = changed.put(node.name(), node);
+    if (node.equals(before)) {
       return this;
+    }
+    var since = new HashMap<>(aliveSince);
+    if (before == null || !before.alive() || !before.address().equals(node.address())) {
+      since.put(node.name(), version + 1);
     }
     // Whoever has missed more changes than there are nodes may as well have them all.
     List<String> latest =
         Stream.concat(Stream.of(node.name()), lastChanged.stream()).limit(changed.size()).toList();
-    return new NodeTable(version + 1, Collections.unmodifiableNavigableMap(changed), latest);
+    return new NodeTable(version + 1, Collections.unmodifiableNavigableMap(changed), latest, since);
   }
 
   public Topology topology() {

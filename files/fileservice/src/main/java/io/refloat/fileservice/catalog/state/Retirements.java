@@ -87,6 +87,14 @@ record Retirements(CatalogState state) {
       return Optional.of(
           "the data needs live file nodes in %d zones: add some first".formatted(zones));
     }
+    long named = Math.min(zonesOf(serving), state.nodes().topology().zones());
+    if (VersionCounter.versionIn(state).allows(Feature.RETIREMENT_KEEPS_NAMED_ZONES)
+        && named > 1
+        && zonesOf(left) < named) {
+      return Optional.of(
+          "the data needs live file nodes in %d zones, and one without a zone may be in any: add some first"
+              .formatted(named));
+    }
     double room = FULLEST * left.stream().mapToDouble(NodeRecord::weight).sum();
     long bytes =
         state.nodes().all().stream()
@@ -112,6 +120,14 @@ record Retirements(CatalogState state) {
 
   private List<NodeRecord> named(List<String> names) {
     return names.stream().map(state.nodes()::named).filter(Objects::nonNull).toList();
+  }
+
+  private static long zonesOf(List<NodeRecord> nodes) {
+    return nodes.stream()
+        .map(it -> RackNames.zoneOf(it.rack()))
+        .filter(it -> !it.isEmpty())
+        .distinct()
+        .count();
   }
 
   private static long racksOf(List<NodeRecord> nodes) {

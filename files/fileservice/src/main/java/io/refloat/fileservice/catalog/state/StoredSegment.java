@@ -18,6 +18,7 @@ public sealed interface StoredSegment {
    * @param unused whether its writer has yet to ask for leave to append, so that it must be empty
    * @param keepers the nodes that would know if it has been entered; none once the catalog does
    * @param acknowledged bytes that every copy had synced, and so the least that a seal may keep
+   * @param knownNodes the version of the {@link NodeTable} that its writer had, or 0
    */
   record Open(
       SegmentId id,
@@ -26,7 +27,8 @@ public sealed interface StoredSegment {
       boolean abandoned,
       boolean unused,
       List<String> keepers,
-      long acknowledged)
+      long acknowledged,
+      long knownNodes)
       implements StoredSegment {
     /** Whether the catalog has been told that its writer may append to it. */
     public boolean isEntered() {
@@ -34,16 +36,23 @@ public sealed interface StoredSegment {
     }
 
     Open abandon() {
-      return new Open(id, nodes, tokens, true, unused, keepers, acknowledged);
+      return new Open(id, nodes, tokens, true, unused, keepers, acknowledged, knownNodes);
     }
 
     Open use() {
-      return new Open(id, nodes, tokens, abandoned, false, List.of(), acknowledged);
+      return new Open(id, nodes, tokens, abandoned, false, List.of(), acknowledged, knownNodes);
     }
 
     Open acknowledge(long length) {
       return new Open(
-          id, nodes, tokens, abandoned, unused, List.of(), Math.max(acknowledged, length));
+          id,
+          nodes,
+          tokens,
+          abandoned,
+          unused,
+          List.of(),
+          Math.max(acknowledged, length),
+          knownNodes);
     }
   }
 

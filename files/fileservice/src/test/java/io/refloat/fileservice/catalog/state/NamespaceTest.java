@@ -130,7 +130,7 @@ class NamespaceTest {
   }
 
   private static Open open(long id) {
-    return new Open(id(id), List.of("a", "b"), List.of(1L, 2L), false, false, List.of(), 0);
+    return new Open(id(id), List.of("a", "b"), List.of(1L, 2L), false, false, List.of(), 0, 0);
   }
 
   private static Sealed sealed(long id, long entries) {

@@ -11,6 +11,7 @@ import io.refloat.simulation.Simulation;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 
 /** A real file node on a {@link SimulatedDisk}. */
 final class FileNodeHost extends StorageHost {
@@ -46,6 +47,11 @@ final class FileNodeHost extends StorageHost {
 
   Path pathOf(SegmentId segment) {
     return settings.pathOf(segment);
+  }
+
+  /** The pages of its copy that cannot be read, by number. They may be changed. */
+  Set<Long> badPagesOf(SegmentId segment) {
+    return durability.badPages.get(pathOf(segment).normalize());
   }
 
   boolean holds(StoredSegment.Sealed segment) {

@@ -2,6 +2,8 @@ package io.refloat.drill.simulated.files;
 
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import io.refloat.environment.Environment;
 import io.refloat.fileservice.node.Disk;
 import java.io.IOException;
@@ -31,6 +33,7 @@ final class SimulatedDisk implements Disk {
   /** Small enough that a seed's few megabytes are worth balancing. */
   private static final Space AMPLE = new Space(1L << 29, 1L << 30);
 
+  private static final int PAGE_BYTES = 4 << 10;
   private static final Duration LOOK_EVERY = Duration.ofMillis(10);
 
   private final Environment process;
@@ -47,7 +50,7 @@ final class SimulatedDisk implements Disk {
     SLOW,
     /** No call ends. */
     STALLED,
-    /** Writes stop half way, and syncs fail. */
+    /** Writes stop half way, syncs fail, and every third page cannot be read. */
     FAILING,
     /** No file can be opened for writing either, as when Linux has met an error on the disk. */
     READ_ONLY,
@@ -61,6 +64,9 @@ final class SimulatedDisk implements Disk {
   static final class Durability {
     private final Map<Object, UnsyncedFile> files = new LinkedHashMap<>();
     private final Set<Path> newNames = new TreeSet<>();
+
+    /** The numbers of the pages of files that cannot be read. No loss of power mends them. */
+    final SetMultimap<Path, Long> badPages = LinkedHashMultimap.create();
 
     void losePower(RandomGenerator random) throws IOException {
       for (UnsyncedFile file : files.values()) {
@@ -148,6 +154,15 @@ final class SimulatedDisk implements Disk {
   @Override
   public int read(FileChannel file, ByteBuffer into, long offset) throws IOException {
     takeTime(readLatency);
+    if (condition == Condition.FAILING || !durability.badPages.isEmpty()) {
+      Set<Long> bad = durability.badPages.get(Objects.requireNonNull(opened.get(file)).path);
+      long end = Math.min(offset + into.remaining(), file.size());
+      for (long page = offset / PAGE_BYTES; offset < end && page * PAGE_BYTES < end; page++) {
+        if (bad.contains(page) || (condition == Condition.FAILING && page % 3 == 1)) {
+          throw new IOException("Input/output error");
+        }
+      }
+    }
     return file.read(into, offset);
   }
 

@@ -18,7 +18,6 @@ import io.refloat.client.Scan;
 import io.refloat.client.Table;
 import io.refloat.environment.Timeouts;
 import io.refloat.fileservice.segment.SegmentId;
-import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.admin.LostFile;
 import io.refloat.protocol.admin.ServerLocation;
@@ -232,7 +231,6 @@ class AbandonDamagedLogTest {
   }
 
   @Test
-  @KnownBug(id = "RD42", failsWith = "the rows that the last node had")
   void anotherOrderThatIsRolledBackDoesNot() {
     lastNodeGoesAwayAfterTheOrder(
         false,

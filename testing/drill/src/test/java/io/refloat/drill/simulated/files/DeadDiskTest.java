@@ -4,11 +4,13 @@ import static io.refloat.drill.simulated.files.RepairScenario.SECOND;
 import static io.refloat.drill.simulated.files.RepairScenario.WAIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.MoreFiles;
 import io.refloat.drill.simulated.files.SimulatedDisk.Condition;
 import io.refloat.environment.Metrics;
 import io.refloat.environment.Timeouts;
 import io.refloat.fileservice.catalog.client.NodeStates;
 import io.refloat.fileservice.folder.FolderLock;
+import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.localcluster.NodeDisk;
 import io.refloat.protocol.files.CatalogStatus;
 import io.refloat.protocol.files.NodeInfo;
@@ -19,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -130,6 +133,35 @@ class DeadDiskTest {
 
           assertThat(it.status().getFileNodesList()).allMatch(NodeInfo::getAlive);
           assertThat(bucket).isDirectory();
+        });
+  }
+
+  @Test
+  void theCopiesOfARemovedBucketAreMadeAgainAtOnce() {
+    RepairScenario.runAtNewest(
+        scratch,
+        3,
+        3,
+        it -> {
+          it.write(1, 1_000);
+          var log = new StoragePath("log");
+          LogWriter writer = it.startLog(log, 5);
+          it.driver.sleep(Duration.ofMinutes(1)); // past the inventories that follow a start
+          FileNodeHost node = it.service.fileNodes.getFirst();
+          var _ = node.files();
+          List<Path> copies =
+              List.of(
+                  node.pathOf(it.segmentOf(it.files.getFirst())),
+                  node.pathOf(SegmentId.of(it.segmentsOf(log).getFirst().getId())));
+
+          for (Path bucket : copies.stream().map(Path::getParent).distinct().toList()) {
+            MoreFiles.deleteRecursively(Objects.requireNonNull(bucket));
+          }
+          it.driver.sleep(Duration.ofSeconds(5));
+          writer.append(new byte[1]).join();
+          it.driver.sleep(Duration.ofSeconds(40));
+
+          assertThat(copies).allMatch(copy -> copy.toFile().length() > 0);
         });
   }
 

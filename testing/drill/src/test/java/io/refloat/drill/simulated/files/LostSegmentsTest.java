@@ -140,7 +140,7 @@ class LostSegmentsTest {
             node.kill();
           }
           it.await(60, status -> status.getRepair().getLost() == 150);
-          it.client.acceptLoss(Set.copyOf(it.files));
+          it.acceptLoss(Set.copyOf(it.files));
           it.files.clear();
           var listed = new AtomicInteger();
           var process = it.service.simulation.node("heir");

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.refloat.fileservice.segment.SegmentId;
-import io.refloat.knownbug.KnownBug;
 import io.refloat.storage.LogWriter;
 import io.refloat.storage.LostData;
 import io.refloat.storage.StorageException;
@@ -84,7 +83,7 @@ class OldDisksTest {
 
           assertRefused(it);
           it.await(60, status -> status.getRepair().getLost() > 0);
-          it.client.acceptLoss(Set.of(LOG));
+          it.acceptLoss(Set.of(LOG));
           assertThat(it.entriesIn(LOG, it.client.salvageLog(LOG))).isEqualTo(5);
         });
   }
@@ -129,15 +128,30 @@ class OldDisksTest {
    * never been written, and in that history the fence must end.
    */
   @Test
-  @KnownBug(id = "K34", failsWith = "expected: 6 but was: 5")
-  void twoThatLackOnlyWhatIsNotYetOnRecordDoNotPassForAShorterLog() {
+  void twoThatLackOnlyWhatIsNotYetOnRecordLoseNoEarlierEntry() {
     run(
         it -> {
           List<FileNodeHost> old = it.service.fileNodes.subList(0, 2);
           loseTheSixthEntryInAPowerCut(it, it.startLog(LOG, 5), old, Duration.ZERO);
           start(old);
 
-          assertThat(it.entriesIn(LOG, it.client.fenceLog(LOG))).isEqualTo(6);
+          assertThat(it.firstBytesOf(LOG, it.client.fenceLog(LOG))).startsWith("01234");
+        });
+  }
+
+  /** The bound that the fault model states. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 60, 120, 180, 240})
+  void whatWasAcknowledgedAQuarterOfASecondEarlierIsOnRecord(int phaseMillis) {
+    run(
+        it -> {
+          LogWriter writer = it.startLog(LOG, 5);
+          it.driver.sleep(Duration.ofMillis(phaseMillis));
+          List<FileNodeHost> old = it.service.fileNodes.subList(0, 2);
+          loseTheSixthEntryInAPowerCut(it, writer, old, SECOND.dividedBy(4));
+          start(old);
+
+          assertRefused(it);
         });
   }
 

@@ -18,6 +18,7 @@ import io.refloat.storage.FencedLog;
 import io.refloat.storage.FileWriter;
 import io.refloat.storage.LogReader;
 import io.refloat.storage.LogWriter;
+import io.refloat.storage.LossConsent;
 import io.refloat.storage.StoragePath;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -26,6 +27,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** A simulated file service with some files in it, which must all read well at the end. */
@@ -100,6 +102,11 @@ final class RepairScenario {
     }
   }
 
+  /** As an operator does who does not vouch that any server is off. */
+  void acceptLoss(Set<StoragePath> paths) {
+    client.acceptLoss(paths, new LossConsent(client.silentNodes(), false));
+  }
+
   CatalogStatus status() {
     return service.catalog.status(WAIT);
   }
@@ -146,6 +153,18 @@ final class RepairScenario {
       }
     }
     return count;
+  }
+
+  /** The first byte of each entry that is read, as a number. */
+  String firstBytesOf(StoragePath path, FencedLog log) {
+    var digits = new StringBuilder();
+    for (FencedLog.Span span : log.spans()) {
+      LogReader reader = client.readSpan(path, span);
+      while (reader.next(SECOND) instanceof LogReader.Entries more) {
+        more.entries().forEach(entry -> digits.append(entry[0]));
+      }
+    }
+    return digits.toString();
   }
 
   List<Segment> segmentsOf(StoragePath log) {

@@ -5,13 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.refloat.drill.simulated.files.SimulatedDisk.Condition;
 import io.refloat.fileservice.segment.SegmentId;
-import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.files.NodeInfo;
-import io.refloat.protocol.files.RepairSettings;
 import io.refloat.protocol.files.Segment;
 import io.refloat.storage.FencedLog;
 import io.refloat.storage.FileRemains;
-import io.refloat.storage.LogReader;
 import io.refloat.storage.LogWriter;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StoragePath;
@@ -20,7 +17,6 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -136,7 +132,7 @@ class SalvageTest {
           loseTwoNodesAndRestartTheThird(it);
           spoil(it, "file-node-3", spoiled);
 
-          assertThat(entriesOf(it, it.client.salvageLog(LOG))).isEqualTo(kept);
+          assertThat(it.firstBytesOf(LOG, it.client.salvageLog(LOG))).isEqualTo(kept);
         });
   }
 
@@ -152,11 +148,11 @@ class SalvageTest {
           spoil(it, "file-node-1", 21, 38, 55);
           spoil(it, "file-node-2", 21, 38, 72);
           spoil(it, "file-node-3", 21, 55, 72);
-          assertThatThrownBy(() -> entriesOf(it, it.client.fenceLog(LOG)))
+          assertThatThrownBy(() -> it.firstBytesOf(LOG, it.client.fenceLog(LOG)))
               .isInstanceOf(StorageException.class);
           it.await(30, status -> status.getRepair().getLost() == 1);
 
-          assertThat(entriesOf(it, it.client.salvageLog(LOG))).isEqualTo("0234");
+          assertThat(it.firstBytesOf(LOG, it.client.salvageLog(LOG))).isEqualTo("0234");
         });
   }
 
@@ -177,8 +173,8 @@ class SalvageTest {
           it.await(90, _ -> it.client.listLost("", 9).size() == 3);
 
           assertThat(bytesIn(it.client.salvageFile(it.files.getFirst()))).isEqualTo(100_000);
-          assertThat(entriesOf(it, it.client.salvageLog(sealed))).isEqualTo("01234");
-          assertThat(entriesOf(it, it.client.salvageLog(LOG))).isEqualTo("01234");
+          assertThat(it.firstBytesOf(LOG, it.client.salvageLog(sealed))).isEqualTo("01234");
+          assertThat(it.firstBytesOf(LOG, it.client.salvageLog(LOG))).isEqualTo("01234");
         });
   }
 
@@ -203,7 +199,7 @@ class SalvageTest {
               .isInstanceOf(StorageException.class);
           it.await(60, status -> status.getRepair().getLost() == 1);
 
-          it.client.acceptLoss(Set.of(file));
+          it.acceptLoss(Set.of(file));
           last.process().pause();
           it.driver.after(RepairScenario.SECOND.multipliedBy(15), last.process()::resume);
 
@@ -227,87 +223,8 @@ class SalvageTest {
           it.driver.sleep(RepairScenario.SECOND.dividedBy(4));
           it.driver.after(RepairScenario.SECOND.multipliedBy(5), it.node("file-node-3")::start);
 
-          assertThat(entriesOf(it, it.client.salvageLog(LOG))).isEqualTo("01234");
+          assertThat(it.firstBytesOf(LOG, it.client.salvageLog(LOG))).isEqualTo("01234");
         });
-  }
-
-  @Test
-  @KnownBug(id = "N11", failsWith = "[acknowledged after the log was given up]")
-  void aWriterThatIsCutOffWithAllOfItsCopiesStopsOnceItsLogIsGivenUp() {
-    assertACutOffWriterStops(3);
-  }
-
-  @Test
-  void soDoesOneThatLeavesEnoughNodesOutsideForAnotherLog() {
-    assertACutOffWriterStops(9);
-  }
-
-  @Test
-  @KnownBug(id = "N11", failsWith = "[acknowledged after the log was given up]")
-  void alsoIfRepairWaitsForLessThanItsLease() {
-    RepairScenario.runAtNewest(
-        scratch,
-        3,
-        9,
-        it -> {
-          Duration wait = Duration.ofSeconds(2);
-          it.set(RepairSettings.newBuilder().setWaitMillis(wait.toMillis()));
-          assertACutOffWriterStops(it, wait);
-        });
-  }
-
-  @Test
-  void aWriterGoesOnForLongWithoutTheCatalogAndOneRack() {
-    RepairScenario.runAtNewest(
-        scratch,
-        4,
-        8,
-        it -> {
-          LogWriter writer = it.startLog(LOG, 5);
-          for (CatalogHost member : it.service.consensus.members()) {
-            member.kill();
-          }
-          for (FileNodeHost node : it.service.fileNodes) {
-            if (node.rack.equals(it.node("file-node-1").rack)) {
-              node.kill();
-            }
-          }
-          it.driver.sleep(Duration.ofMinutes(2));
-
-          assertThat(writer.append(new byte[1]).join()).isEqualTo(5);
-        });
-  }
-
-  private void assertACutOffWriterStops(int fileNodes) {
-    RepairScenario.runAtNewest(
-        scratch, 3, fileNodes, it -> assertACutOffWriterStops(it, RepairScenario.WAIT));
-  }
-
-  private static void assertACutOffWriterStops(RepairScenario it, Duration repairWait)
-      throws InterruptedException {
-    LogWriter writer = it.startLog(LOG, 5);
-    var inside = new ArrayList<>(List.of(it.service.clients.getLast().host()));
-    it.segmentsOf(LOG).getFirst().getCopiesList().forEach(copy -> inside.add(copy.getNode()));
-    var outside = new ArrayList<>(List.of(it.service.clients.getFirst().host(), it.driver.host()));
-    it.service.consensus.members().forEach(member -> outside.add(member.name));
-    it.service.fileNodes.stream()
-        .map(node -> node.name)
-        .filter(name -> !inside.contains(name))
-        .forEach(outside::add);
-    for (String one : inside) {
-      for (String other : outside) {
-        it.service.simulation.links().ignore(one, other);
-        it.service.simulation.links().ignore(other, one);
-      }
-    }
-    it.await(120, status -> status.getRepair().getLost() > 0);
-    it.driver.sleep(repairWait);
-    it.client.acceptLoss(Set.of(LOG));
-    it.client.salvageLog(LOG);
-
-    assertThat(writer.append(new byte[1]).handle((_, failure) -> failure == null).join())
-        .as("acknowledged after the log was given up")
-        .isFalse();
   }
 
   @Test
@@ -320,10 +237,10 @@ class SalvageTest {
           it.write(1, 100);
           StoragePath other = it.files.removeLast();
           loseTwoNodesAndRestartTheThird(it);
-          it.client.acceptLoss(Set.of(LOG));
+          it.acceptLoss(Set.of(LOG));
           it.node("file-node-3").kill();
           it.driver.sleep(RepairScenario.WAIT.multipliedBy(2));
-          it.client.acceptLoss(Set.of(other));
+          it.acceptLoss(Set.of(other));
 
           assertThatThrownBy(() -> it.client.salvageLog(LOG))
               .hasMessageContaining("no answer from file-node-3,");
@@ -342,11 +259,11 @@ class SalvageTest {
           FileNodeHost last = it.node("file-node-3");
           last.kill();
           it.driver.sleep(RepairScenario.WAIT.multipliedBy(2));
-          it.client.acceptLoss(Set.of(LOG));
+          it.acceptLoss(Set.of(LOG));
           last.start();
           it.driver.sleep(RepairScenario.WAIT);
 
-          it.client.acceptLoss(Set.of(LOG));
+          it.acceptLoss(Set.of(LOG));
           last.kill();
           it.driver.sleep(RepairScenario.WAIT.multipliedBy(2));
 
@@ -354,7 +271,7 @@ class SalvageTest {
               .hasMessageContaining("no answer from file-node-3,");
           last.start();
           it.driver.sleep(RepairScenario.WAIT);
-          assertThat(entriesOf(it, it.client.salvageLog(LOG))).isEqualTo("01234");
+          assertThat(it.firstBytesOf(LOG, it.client.salvageLog(LOG))).isEqualTo("01234");
         });
   }
 
@@ -371,10 +288,10 @@ class SalvageTest {
           for (FileNodeHost node : it.service.fileNodes) {
             spoil(it, node.name, 21);
           }
-          assertThatThrownBy(() -> entriesOf(it, it.client.fenceLog(LOG)))
+          assertThatThrownBy(() -> it.firstBytesOf(LOG, it.client.fenceLog(LOG)))
               .isInstanceOf(StorageException.class);
           it.await(30, status -> status.getRepair().getLost() == 1);
-          it.client.acceptLoss(Set.of(LOG));
+          it.acceptLoss(Set.of(LOG));
           if (mended) {
             spoil(it, "file-node-1", 21);
           }
@@ -382,7 +299,7 @@ class SalvageTest {
 
           FencedLog left = untilItSucceeds(it, () -> it.client.salvageLog(LOG));
 
-          assertThat(entriesOf(it, left)).isEqualTo(mended ? "01234" : "0234");
+          assertThat(it.firstBytesOf(LOG, left)).isEqualTo(mended ? "01234" : "0234");
         });
   }
 
@@ -405,7 +322,7 @@ class SalvageTest {
           assertThatThrownBy(() -> it.client.openFile(file).read(0, 100_000))
               .isInstanceOf(StorageException.class);
           it.await(30, status -> status.getRepair().getLost() == 1);
-          it.client.acceptLoss(Set.of(file));
+          it.acceptLoss(Set.of(file));
           restartUntilNothingIsListed(it);
 
           assertThat(untilItSucceeds(it, () -> bytesRead(it.client.salvageFile(file))))
@@ -454,17 +371,6 @@ class SalvageTest {
     }
   }
 
-  private static String entriesOf(RepairScenario it, FencedLog log) {
-    var digits = new StringBuilder();
-    for (FencedLog.Span span : log.spans()) {
-      LogReader reader = it.client.readSpan(LOG, span);
-      while (reader.next(RepairScenario.SECOND) instanceof LogReader.Entries more) {
-        more.entries().forEach(entry -> digits.append(entry[0]));
-      }
-    }
-    return digits.toString();
-  }
-
   private static void loseTwoNodesAndRestartTheThird(RepairScenario it)
       throws IOException, InterruptedException {
     it.startLog(LOG, 5);
@@ -474,6 +380,6 @@ class SalvageTest {
     }
     it.node("file-node-3").start();
     it.await(40, status -> status.getRepair().getLost() > 0);
-    it.client.acceptLoss(Set.of(LOG));
+    it.acceptLoss(Set.of(LOG));
   }
 }

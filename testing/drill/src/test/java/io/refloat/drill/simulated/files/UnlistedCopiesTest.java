@@ -132,7 +132,7 @@ class UnlistedCopiesTest {
 
           it.driver.sleep(WAIT.multipliedBy(2));
           it.await(90, status -> status.getRepair().getLost() > 0);
-          it.client.acceptLoss(Set.of(LOG));
+          it.acceptLoss(Set.of(LOG));
 
           assertThat(it.entriesIn(LOG, it.client.salvageLog(LOG))).isEqualTo(4);
         });

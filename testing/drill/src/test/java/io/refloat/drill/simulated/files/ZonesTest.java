@@ -219,14 +219,18 @@ class ZonesTest {
         });
   }
 
-  @Test
-  void aWholeZoneCannotRetire() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWholeZoneCannotRetire(boolean besideANodeWithoutAZone) {
     RepairScenario.runAtNewest(
         scratch,
         3,
         12,
         12,
         it -> {
+          if (besideANodeWithoutAZone) {
+            var _ = addNodeWithoutAZone(it);
+          }
           List<String> names =
               it.service.fileNodes.stream()
                   .filter(firstZone(it)::contains)
