@@ -13,3 +13,5 @@ Found by: an independent test of the gateway at `67bf8071`, with real processes.
 **Test.** `LongCallsTest.soAreEntriesThatMustEachReadTheirRow`, seen to fail.
 
 **Cost.** None.
+
+**Since then.** Such a delete [no longer reads its row in the gateway](../decisions/deletes-by-time.md), and that fix has gone. The test is now `deletesOfARangeOfTimeFromManyRowsAreAllAppliedInTime`.

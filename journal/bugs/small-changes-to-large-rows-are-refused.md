@@ -1,12 +1,12 @@
 # A gateway refuses some small changes to very large rows
 
-Id: G6. Status: open.
+Id: G6. Status: fixed.
 
 Found by: a tester of the clients and connectors, with real processes.
 
-## What a user sees
+## What a user saw
 
-A delete of a range of time from a column with over 100,000 versions is called invalid, and changes nothing. Delete the whole column, or lower the family's limits.
+A delete of a range of time from a column with over 100,000 versions was called invalid, and changed nothing.
 
 ## What is known
 
@@ -18,7 +18,7 @@ A delete of a range of time from a column with over 100,000 versions is called i
 A predicate on a row of over 32 MB was also refused if it named its qualifiers by a pattern or a range. [Servers now apply those](../decisions/filters.md), and a costly pattern leaves the shard's lock as any long read does.
 `aPredicateThatNamesASmallCellOfALargeRowByAPatternIsAnswered` failed until then. What servers cannot narrow, such as a condition on the whole row, still has the stated limit of 32 MB.
 
-**What is left has not been tried.** A tombstone for a range of time would change how every read and compaction counts versions. That risks more than a refusal that changes nothing.
+**The rest was left open at first.** We thought that a tombstone for a range of time would change how every read and compaction counts versions.
 
 | weighed | why not |
 |---|---|
@@ -26,6 +26,6 @@ A predicate on a row of over 32 MB was also refused if it named its qualifiers b
 | Raise the limit for the gateway | A server cannot tell it from any other writer, and the limit bounds its memory |
 | Have the shard delete and put back | An edit is bounded in bytes too, so this only moves the limit. It also needs a new kind of mutation |
 
-So a fix exists, and it is that tombstone.
+The fix is [that tombstone](../decisions/deletes-by-time.md), and the fear was wrong: the count is untouched if the delete itself removes what was past the limit. The gateway now sends such a delete as one mutation. Its read and rewrite went, and with them the limit of 1,000 such deletes in a row's mutations, the threads that a batch needed for them, and the refusal of one after a put at the server's time.
 
-**Test.** `MutationsTest.aFewOfVeryManyVersionsCanBeDeleted` is expected to fail.
+**Test.** `MutationsTest.aFewOfVeryManyVersionsCanBeDeleted` was an expected failure until then.

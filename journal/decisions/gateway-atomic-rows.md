@@ -19,6 +19,8 @@ Only the last was built. The condition is a selection and a digest of 16 bytes (
 cells and never the filter. The change takes effect at an instant at which the row looks just as it did to the predicate, so it does not matter if it was changed and changed back.
 If the chosen branch has no mutations, the read alone is the answer. To delete a range, the change deletes the column and puts the other versions back.
 
+Since cluster version 11, [deletes by time](deletes-by-time.md) and [appends](appends-and-column-tests.md) of up to 256 KB are one change on a server. This loop is left for predicates and larger appends.
+
 ## Conflicts
 
 Such a loop can starve. Three things keep that rare.

@@ -41,7 +41,7 @@ public final class BigtablePlugin implements GatewayPlugin {
     var client = RefloatClient.connect(settings.coordinators(), options, network, environment);
     var names = new ResourceNames(settings.instance());
     var calls = new CallDispatcher(client, settings.memoryBytes(), environment);
-    addData(calls, client, names, environment);
+    addData(calls, client, names, network.version(), environment);
     var tables = new TableAdminHandlers(client.admin(), names);
     addAdmin(calls, tables);
     addBackups(calls, new BackupHandlers(client.admin(), tables, names, environment));
@@ -83,9 +83,13 @@ public final class BigtablePlugin implements GatewayPlugin {
   }
 
   private static void addData(
-      CallDispatcher calls, RefloatClient client, ResourceNames names, Environment environment) {
+      CallDispatcher calls,
+      RefloatClient client,
+      ResourceNames names,
+      VersionGate version,
+      Environment environment) {
     var reads = new ReadHandlers(client, names);
-    var writes = new WriteHandlers(client, names, environment);
+    var writes = new WriteHandlers(client, names, version, environment);
     calls.addStreaming(BigtableGrpc.getReadRowsMethod(), reads::readRows);
     calls.addStreaming(BigtableGrpc.getSampleRowKeysMethod(), reads::sampleRowKeys);
     calls.addUnary(BigtableGrpc.getMutateRowMethod(), writes::mutateRow);

@@ -65,7 +65,6 @@ class AbandonedAttemptTest {
         });
   }
 
-  /** The delete of a range of time makes the row one that is read first. */
   @Test
   void noEntryFollowsOneOfItsRowWhoseOutcomeIsUnknown() {
     run(

@@ -113,7 +113,7 @@ class LongCallsTest {
   }
 
   @Test
-  void soAreEntriesThatMustEachReadTheirRow() {
+  void deletesOfARangeOfTimeFromManyRowsAreAllAppliedInTime() {
     Simulation.run(
         1,
         simulation -> {
@@ -127,9 +127,8 @@ class LongCallsTest {
 
           List<Status.Code> outcomes = outcomes(store, ranged.build(), entry -> "row" + entry);
 
-          assertThat(outcomes.subList(0, store.applied.size())).containsOnly(Status.Code.OK);
-          assertThat(outcomes.subList(store.applied.size(), 2_000))
-              .containsOnly(Status.Code.UNAVAILABLE);
+          assertThat(outcomes).hasSize(2_000).containsOnly(Status.Code.OK);
+          assertThat(store.applied).hasSize(2_000);
         });
   }
 

@@ -18,7 +18,7 @@ import com.google.cloud.bigtable.data.v2.models.RowCell;
 import com.google.cloud.bigtable.data.v2.models.RowMutation;
 import io.grpc.Status;
 import io.refloat.client.RowChange;
-import io.refloat.knownbug.KnownBug;
+import io.refloat.protocol.Limits;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -84,6 +84,27 @@ class MutationsTest extends BigtableTestCase {
     write("r", deleteBetween(before, 2000, 4000).setCell("f", "q", 3000, "later"));
 
     assertThat(read("r")).containsExactly("f:q@4000=replaced", "f:q@3000=later", "f:q@1000=v1");
+  }
+
+  @Test
+  void aRangeTakesInAnEarlierCellAtTheServersTimeAndAnEmptyOneNothing() {
+    Mutation cells =
+        Mutation.createUnsafe().setCell("f", "q", -1, "now").setCell("f", "q", FUTURE, "kept");
+
+    write("r", deleteBetween(deleteBetween(cells, 1000, FUTURE), FUTURE, FUTURE));
+
+    assertThat(read("r")).containsExactly("f:q@" + FUTURE + "=kept");
+  }
+
+  @Test
+  void anAppendThatIsTooLargeForAServerToReturnIsAppliedOnce() {
+    String large = "x".repeat(Limits.MAX_RETURNED_BYTES);
+    write("r", set("f", "q", 0, large));
+
+    Row row = data.readModifyWriteRow(ReadModifyWriteRow.create(table, "r").append("f", "q", "y"));
+
+    assertThat(row.getCells().getFirst().getValue()).isEqualTo(bytes(large + "y"));
+    assertThat(row).isEqualTo(data.readRow(table, "r", FILTERS.limit().cellsPerColumn(1)));
   }
 
   @Test
@@ -319,7 +340,6 @@ class MutationsTest extends BigtableTestCase {
   }
 
   @Test
-  @KnownBug(id = "G6", failsWith = "at most 100000 mutations")
   void aFewOfVeryManyVersionsCanBeDeleted() {
     for (long part = 0; part < 11; part++) {
       Mutation versions = Mutation.create();

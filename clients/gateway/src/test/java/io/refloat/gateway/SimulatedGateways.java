@@ -133,7 +133,7 @@ final class SimulatedGateways {
     SimulatedNode node = nodeOf(name);
     var client = RefloatClient.connect(List.of(STORE), ClientOptions.DEFAULT, node.network(), node);
     var names = new ResourceNames(Optional.empty());
-    var writes = new WriteHandlers(client, names, node);
+    var writes = new WriteHandlers(client, names, node.network().version(), node);
     var tables = new TableAdminHandlers(client.admin(), names);
     var calls = new CallDispatcher(client, memoryBytes, node);
     calls.addUnary(BigtableGrpc.getMutateRowMethod(), writes::mutateRow);

@@ -94,11 +94,7 @@ class UnsupportedTest extends BigtableTestCase {
         "table_name: 'TABLE' entries { row_key: 'r' "
             + put
             + "} entries { mutations { merge_to_cell {} } }");
-    assertRefused(
-        "server's time",
-        "MutateRow",
-        row
-            + "mutations { set_cell { family_name: 'f' timestamp_micros: -1 } } mutations { delete_from_column { family_name: 'f' time_range { end_timestamp_micros: 5 } } }");
+
     assertRefused("deletion_protection", "CreateTable", create + "{ deletion_protection: true }");
     assertRefused("change_stream_config", "CreateTable", create + "{ change_stream_config {} }");
     assertRefused(

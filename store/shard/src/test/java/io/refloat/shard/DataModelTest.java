@@ -105,7 +105,7 @@ class DataModelTest {
   @Test
   void aBadChangeIsRefusedWholeAndLogsNothing() {
     assertThat(shard.write("r", put("f:a", "1"), put("nope:a", "1")))
-        .isEqualTo(new Outcome.Invalid("the table has no family 'nope'"));
+        .isEqualTo(new Outcome.Invalid("the table has no family 'nope'", true));
     assertThat(shard.write("r", put("f:a", "1"), putAt("f:b", "1", -1)))
         .isEqualTo(new Outcome.Invalid("a timestamp cannot be negative"));
 

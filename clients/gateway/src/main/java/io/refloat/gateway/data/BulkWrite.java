@@ -9,7 +9,6 @@ import io.grpc.Status;
 import io.refloat.client.RowChange;
 import io.refloat.client.Table;
 import io.refloat.client.WriteResult;
-import io.refloat.environment.Environment;
 import io.refloat.gateway.calls.CallStatuses;
 import io.refloat.gateway.calls.GatewayCall;
 import java.time.Duration;
@@ -20,26 +19,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 
 /**
  * Answers one MutateRows. Each entry succeeds or fails alone, and those of one row take effect in
- * their order. It goes in rounds, which send one change for each row. Rows that must be read first
- * are worked off a few at a time, beside the others.
+ * their order. It goes in rounds, which send one change for each row.
  */
 final class BulkWrite {
   /** Its futures in the client library, and if it fails, an exception. */
   static final long HEAP_PER_ENTRY = 1 << 10;
 
-  private static final int TRANSACTIONS_AT_ONCE = 8;
   private static final int ENTRIES_PER_RESPONSE = 1_000;
 
-  /** No later round, and no read of a row, begins in this last part of the caller's time. */
+  /** No later round begins in this last part of the caller's time. */
   private static final int PART_KEPT_FOR_THE_ANSWER = 8;
 
   private static final Status OUT_OF_TIME =
@@ -85,12 +79,12 @@ final class BulkWrite {
   }
 
   /**
-   * Returns once every entry has an outcome. {@code alone} applies one change, and blocks. A caller
-   * whose deadline passed would send all entries again, so the last are turned down before that.
+   * Returns once every entry has an outcome. A caller whose deadline passed would send all entries
+   * again, so the last are turned down before that.
    */
-  void apply(Table table, Consumer<RowMutations> alone, Environment environment) {
+  void apply(Table table) {
     do {
-      round(table, alone, environment);
+      round(table);
       rows.removeIf(RowEntries::isDone);
     } while (!rows.isEmpty() && hasTime());
     rows.forEach(row -> row.giveUp(OUT_OF_TIME));
@@ -100,43 +94,21 @@ final class BulkWrite {
     return call.timeLeft().filter(left -> left.compareTo(keptForTheAnswer) < 0).isEmpty();
   }
 
-  private void round(Table table, Consumer<RowMutations> alone, Environment environment) {
-    var blind = new ArrayList<RowEntries>();
+  private void round(Table table) {
+    var sending = new ArrayList<RowEntries>();
     var changes = new ArrayList<RowChange>();
-    Queue<RowEntries> toRead = new ConcurrentLinkedQueue<>();
     for (RowEntries row : rows) {
       try {
-        RowMutations next = row.next();
-        if (next.columnsRead().isEmpty()) {
-          changes.add(next.toChange(List.of()));
-          blind.add(row);
-        } else {
-          toRead.add(row);
-        }
+        changes.add(row.next().toChange());
+        sending.add(row);
       } catch (RuntimeException e) {
         row.ended(CallStatuses.of(e));
       }
     }
     List<CompletableFuture<WriteResult>> sent = table.writeAllAsync(changes);
-    applyAlone(toRead, alone, environment);
     for (int i = 0; i < sent.size(); i++) {
-      blind.get(i).ended(outcomeOf(sent.get(i)::join));
+      sending.get(i).ended(outcomeOf(sent.get(i)::join));
     }
-  }
-
-  private void applyAlone(
-      Queue<RowEntries> rows, Consumer<RowMutations> alone, Environment environment) {
-    Runnable work =
-        () -> {
-          for (RowEntries row = rows.poll(); row != null && hasTime(); row = rows.poll()) {
-            RowMutations next = row.next();
-            row.ended(outcomeOf(() -> alone.accept(next)));
-          }
-        };
-    IntStream.range(0, Math.min(rows.size(), TRANSACTIONS_AT_ONCE))
-        .mapToObj(_ -> CompletableFuture.runAsync(work, task -> environment.start("bulk", task)))
-        .toList()
-        .forEach(CompletableFuture::join);
   }
 
   private static Status outcomeOf(Runnable step) {

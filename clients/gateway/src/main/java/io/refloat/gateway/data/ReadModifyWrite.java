@@ -10,6 +10,8 @@ import com.google.protobuf.ByteString;
 import io.refloat.client.Cell;
 import io.refloat.client.RowChange;
 import io.refloat.client.Table;
+import io.refloat.client.ValueTooLargeException;
+import io.refloat.client.WriteResult;
 import io.refloat.gateway.data.RowTransactions.Decision;
 import io.refloat.gateway.filter.Pushdown;
 import io.refloat.gateway.filter.Pushdown.ColumnName;
@@ -50,8 +52,7 @@ final class ReadModifyWrite {
     appends = all.stream().anyMatch(ReadModifyWriteRule::hasAppendValue);
   }
 
-  /** If not, the store does it all in one step. */
-  boolean needsRead() {
+  boolean appends() {
     return appends;
   }
 
@@ -59,7 +60,35 @@ final class ReadModifyWrite {
     return Pushdown.of(rules.keySet(), 1);
   }
 
-  Row increment(Table table) {
+  /** Empty, with nothing changed, if the values are too large for a server to return. */
+  Optional<Row> applyOnServer(Table table) {
+    try {
+      return Optional.of(appends ? append(table) : increment(table));
+    } catch (ValueTooLargeException _) {
+      return Optional.empty();
+    }
+  }
+
+  private Row append(Table table) {
+    RowChange change = RowChange.of(row).keepingFutureTimestamps();
+    rules.forEach(
+        (column, own) -> {
+          for (ReadModifyWriteRule rule : own) {
+            if (rule.hasAppendValue()) {
+              change.append(column.family(), qualifier(column), rule.getAppendValue());
+            } else {
+              change.increment(column.family(), qualifier(column), rule.getIncrementAmount());
+            }
+          }
+          change.readValue(column.family(), qualifier(column));
+        });
+    WriteResult result = table.write(readingTimestamps(change));
+    List<Long> counters = result.counters();
+    return answer(
+        result.values(), counters.subList(counters.size() - rules.size(), counters.size()));
+  }
+
+  private Row increment(Table table) {
     RowChange change = RowChange.of(row).keepingFutureTimestamps();
     rules.forEach(
         (column, own) ->

@@ -4,27 +4,19 @@ import static io.refloat.gateway.calls.CallStatuses.invalid;
 import static io.refloat.gateway.calls.CallStatuses.unimplemented;
 
 import com.google.bigtable.v2.Mutation;
+import com.google.bigtable.v2.TimestampRange;
 import com.google.protobuf.ByteString;
-import io.refloat.client.Cell;
 import io.refloat.client.RowChange;
+import io.refloat.client.Times;
 import io.refloat.gateway.calls.GatewayCall;
-import io.refloat.gateway.filter.Pushdown;
 import io.refloat.gateway.filter.Pushdown.ColumnName;
 import io.refloat.gateway.filter.TimeInterval;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/**
- * Bigtable's mutations of one row, as a change for the store. The store deletes whole columns only.
- * So to delete a range of timestamps, the change deletes the column and puts its other versions
- * back, which it must first have read.
- */
+/** Bigtable's mutations of one row, as a change for the store. */
 final class RowMutations {
   private static final long SERVER_TIME = -1;
   private static final long LAST_MILLISECOND = Long.MAX_VALUE / 1_000 * 1_000;
@@ -34,18 +26,12 @@ final class RowMutations {
 
   private static final long CLIENT_AUTO_GENERATED = 2;
 
-  /** Each such delete is compared with every version and put of its column. */
-  private static final int MAX_RANGED_DELETES = 1_000;
-
   private final ByteString row;
   private final List<Mutation> mutations;
   private final GatewayCall call;
   private final Optional<IdempotencyToken> token;
-  private final Map<ColumnName, List<RangedDelete>> rangedDeletes = new LinkedHashMap<>();
 
-  private record RangedDelete(int position, TimeInterval times) {}
-
-  /** Throws if a mutation is at fault. There may be none. */
+  /** There may be no mutation. */
   RowMutations(ByteString row, List<Mutation> mutations, GatewayCall call) {
     this(row, mutations, Optional.empty(), call);
   }
@@ -59,21 +45,6 @@ final class RowMutations {
     this.row = row;
     this.call = call;
     this.mutations = mutations;
-    int count = 0;
-    for (int position = 0; position < mutations.size(); position++) {
-      var delete = mutations.get(position).getDeleteFromColumn();
-      TimeInterval times = TimeInterval.of(delete.getTimeRange());
-      if (!times.equals(TimeInterval.ALWAYS)) {
-        if (++count > MAX_RANGED_DELETES) {
-          throw invalid("a row's mutations delete at most " + MAX_RANGED_DELETES + " time ranges");
-        }
-        rangedDeletes
-            .computeIfAbsent(
-                new ColumnName(delete.getFamilyName(), delete.getColumnQualifier()),
-                _ -> new ArrayList<>())
-            .add(new RangedDelete(position, times));
-      }
-    }
   }
 
   static RowMutations atLeastOne(
@@ -113,7 +84,12 @@ final class RowMutations {
         cellsSet()
             .filter(cell -> cell.getTimestampMicros() == SERVER_TIME)
             .map(RowMutations::columnOf);
-    return Stream.concat(stamped, columnsRead().stream()).noneMatch(columns::contains);
+    Stream<ColumnName> deletedByTime =
+        mutations.stream()
+            .map(Mutation::getDeleteFromColumn)
+            .filter(it -> !it.getTimeRange().equals(TimestampRange.getDefaultInstance()))
+            .map(it -> new ColumnName(it.getFamilyName(), it.getColumnQualifier()));
+    return Stream.concat(stamped, deletedByTime).noneMatch(columns::contains);
   }
 
   private Stream<Mutation.SetCell> cellsSet() {
@@ -137,55 +113,18 @@ final class RowMutations {
     return mutations.isEmpty();
   }
 
-  /** The columns whose versions {@link #toChange} must be given. */
-  Set<ColumnName> columnsRead() {
-    return rangedDeletes.keySet();
-  }
-
-  /** All versions of those columns. */
-  Pushdown cellsRead() {
-    return Pushdown.of(columnsRead(), Integer.MAX_VALUE);
-  }
-
-  /** The change for a row that has {@code stored}, among which may be cells of other columns. */
-  RowChange toChange(List<Cell> stored) {
-    return toChange(stored, 0);
-  }
-
-  /**
-   * The same after so many tries whose conditions were not met. An attempt with the same token is
-   * told the outcome of each in turn, and so stops at the one that was applied.
-   */
-  RowChange toChange(List<Cell> stored, int tries) {
+  /** Throws if a mutation is at fault. */
+  RowChange toChange() {
     RowChange change = RowChange.of(row).stampedByClockAhead(call.callersClockAhead());
-    token.ifPresent(it -> change.withIdempotencyToken(it.token(), tries, it.firstSentMillis()));
-    for (ColumnName column : columnsRead()) {
-      change.deleteColumn(column.family(), Objects.requireNonNull(column.qualifier()));
-    }
-    // Oldest first, so that none at a whole millisecond takes the place of a newer one.
-    for (Cell cell : stored.reversed()) {
-      var column = new ColumnName(cell.family(), cell.qualifier());
-      if (rangedDeletes.containsKey(column)
-          && !isDeletedAfter(-1, column, cell.timestampMicros())) {
-        change.putInPlace(cell.family(), cell.qualifier(), cell.timestampMicros(), cell.value());
-      }
-    }
-    for (int position = 0; position < mutations.size(); position++) {
-      add(position, change);
-    }
+    token.ifPresent(it -> change.withIdempotencyToken(it.token(), 0, it.firstSentMillis()));
+    mutations.forEach(mutation -> add(mutation, change));
     return change;
   }
 
-  private void add(int position, RowChange change) {
-    Mutation mutation = mutations.get(position);
+  private void add(Mutation mutation, RowChange change) {
     switch (mutation.getMutationCase()) {
-      case SET_CELL -> put(position, mutation.getSetCell(), change);
-      case DELETE_FROM_COLUMN -> {
-        var delete = mutation.getDeleteFromColumn();
-        if (TimeInterval.of(delete.getTimeRange()).equals(TimeInterval.ALWAYS)) {
-          change.deleteColumn(delete.getFamilyName(), delete.getColumnQualifier());
-        }
-      }
+      case SET_CELL -> put(mutation, change);
+      case DELETE_FROM_COLUMN -> delete(mutation.getDeleteFromColumn(), change);
       case DELETE_FROM_FAMILY ->
           change.deleteFamily(mutation.getDeleteFromFamily().getFamilyName());
       case DELETE_FROM_ROW -> change.deleteRow();
@@ -194,18 +133,27 @@ final class RowMutations {
     }
   }
 
-  private void put(int position, Mutation.SetCell cell, RowChange change) {
+  private static void delete(Mutation.DeleteFromColumn delete, RowChange change) {
+    TimeInterval times = TimeInterval.of(delete.getTimeRange());
+    if (times.equals(TimeInterval.ALWAYS)) {
+      change.deleteColumn(delete.getFamilyName(), delete.getColumnQualifier());
+    } else {
+      change.deleteColumn(
+          delete.getFamilyName(),
+          delete.getColumnQualifier(),
+          times.isEmpty() ? Times.NONE : Times.range(times.first(), times.last()));
+    }
+  }
+
+  private void put(Mutation mutation, RowChange change) {
+    Mutation.SetCell cell = mutation.getSetCell();
     String family = cell.getFamilyName();
     ByteString qualifier = cell.getColumnQualifier();
     long micros = cell.getTimestampMicros();
 
-    if (!rangedDeletes.isEmpty()
-        && isDeletedAfter(position, new ColumnName(family, qualifier), micros)) {
-      return;
-    }
     if (micros == SERVER_TIME) {
       change.put(family, qualifier, cell.getValue());
-    } else if (isStampedByLibrary(mutations.get(position)) && micros % 1_000 != 0) {
+    } else if (isStampedByLibrary(mutation) && micros % 1_000 != 0) {
       change.putRounded(family, qualifier, micros, cell.getValue());
     } else if (micros == LAST_MILLISECOND && call.library().mayBeHBase()) {
       throw invalid(
@@ -223,18 +171,5 @@ final class RowMutations {
   private static boolean isStampedByLibrary(Mutation mutation) {
     var origin = mutation.getUnknownFields().getField(TIMESTAMP_ORIGIN);
     return origin.getVarintList().contains(CLIENT_AUTO_GENERATED);
-  }
-
-  private boolean isDeletedAfter(int position, ColumnName column, long micros) {
-    for (RangedDelete delete : rangedDeletes.getOrDefault(column, List.of())) {
-      if (delete.position > position && micros == SERVER_TIME) {
-        throw unimplemented(
-            "a set_cell at the server's time that is followed by a time_range for its column");
-      }
-      if (delete.position > position && delete.times.contains(micros)) {
-        return true;
-      }
-    }
-    return false;
   }
 }

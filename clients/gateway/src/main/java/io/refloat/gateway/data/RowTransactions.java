@@ -62,14 +62,17 @@ final class RowTransactions {
       Function<Row, Decision<T>> rule) {
     RowSpan span = RowSpan.ofKey(row);
     Cells cells = needed.cells().requiringFamilies(families);
-    Function<Reservation, Row> read = held -> read(table, span, cells, held);
+    Function<Reservation, Row> read =
+        held -> {
+          try {
+            return read(table, span, cells, held);
+          } catch (MissingFamilyException e) {
+            throw families.isEmpty() ? e : notFound(e);
+          }
+        };
     call.awaitCaller();
-    try {
-      return locks.holding(
-          table.name(), row, call.end(), () -> untilUnopposed(table, read, needed, call, rule));
-    } catch (MissingFamilyException e) {
-      throw families.isEmpty() ? e : notFound(e);
-    }
+    return locks.holding(
+        table.name(), row, call.end(), () -> untilUnopposed(table, read, needed, call, rule));
   }
 
   private <T> T untilUnopposed(

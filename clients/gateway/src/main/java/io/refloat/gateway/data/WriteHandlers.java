@@ -12,24 +12,24 @@ import com.google.bigtable.v2.MutateRowsResponse;
 import com.google.bigtable.v2.ReadModifyWriteRowRequest;
 import com.google.bigtable.v2.ReadModifyWriteRowResponse;
 import com.google.bigtable.v2.RowFilter;
-import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.Row;
+import io.refloat.client.RowChange;
 import io.refloat.client.Table;
 import io.refloat.environment.Environment;
+import io.refloat.environment.Feature;
+import io.refloat.environment.VersionGate;
 import io.refloat.gateway.calls.CallMemory.Reservation;
 import io.refloat.gateway.calls.GatewayCall;
 import io.refloat.gateway.calls.ResourceNames;
 import io.refloat.gateway.data.RowTransactions.Decision;
 import io.refloat.gateway.filter.CompiledFilter;
-import io.refloat.gateway.filter.Pushdown;
 import io.refloat.protocol.Limits;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /** MutateRow, MutateRows, CheckAndMutateRow and ReadModifyWriteRow. */
@@ -40,10 +40,13 @@ public final class WriteHandlers {
   private final RefloatClient client;
   private final ResourceNames names;
 
+  private final VersionGate version;
   private final Environment environment;
   private final RowTransactions transactions;
 
-  public WriteHandlers(RefloatClient client, ResourceNames names, Environment environment) {
+  public WriteHandlers(
+      RefloatClient client, ResourceNames names, VersionGate version, Environment environment) {
+    this.version = version;
 
     this.client = client;
     this.names = names;
@@ -53,14 +56,16 @@ public final class WriteHandlers {
 
   public MutateRowResponse mutateRow(MutateRowRequest request, GatewayCall call) {
     Table table = table(request.getTableName(), request.getAppProfileId(), call);
-    apply(
-        table,
+    RowChange change =
         RowMutations.atLeastOne(
-            request.getRowKey(),
-            request.getMutationsList(),
-            tokenOf(request.getIdempotency()),
-            call),
-        call);
+                request.getRowKey(),
+                request.getMutationsList(),
+                tokenOf(request.getIdempotency()),
+                call)
+            .toChange();
+    call.checkAlive();
+    call.beginChange();
+    table.write(change);
     return MutateRowResponse.getDefaultInstance();
   }
 
@@ -74,7 +79,7 @@ public final class WriteHandlers {
       held.add(request.getEntriesCount() * BulkWrite.HEAP_PER_ENTRY);
       var bulk = new BulkWrite(request.getEntriesList(), this::tokenOf, call);
       call.beginChange();
-      bulk.apply(table, mutations -> apply(table, mutations, call), environment);
+      bulk.apply(table);
       bulk.sendOutcomes(out);
     }
   }
@@ -90,20 +95,17 @@ public final class WriteHandlers {
       throw invalid("there must be true_mutations or false_mutations");
     }
     // So that a mutation which is at fault is refused whichever way the predicate goes.
-    List.of(ifTrue, ifFalse).forEach(branch -> branch.toChange(List.of()));
+    List.of(ifTrue, ifFalse).forEach(RowMutations::toChange);
     try (var meter = new CallFilterMeter(call)) {
       var predicate = new CompiledFilter(meant, meter);
-      Pushdown needed =
-          predicate
-              .pushdownForMatching()
-              .plus(Sets.union(ifTrue.columnsRead(), ifFalse.columnsRead()));
+
       return transactions.run(
           table,
           key,
-          needed,
+          predicate.pushdownForMatching(),
           predicate.families(),
           call,
-          row -> choose(matches(predicate, row, call), ifTrue, ifFalse, row));
+          row -> choose(matches(predicate, row, call), ifTrue, ifFalse));
     }
   }
 
@@ -112,15 +114,21 @@ public final class WriteHandlers {
     Table table = table(request.getTableName(), request.getAppProfileId(), call);
     ByteString key = request.getRowKey();
     var rules = new ReadModifyWrite(key, request.getRulesList());
-    com.google.bigtable.v2.Row changed;
-    if (rules.needsRead()) {
-      changed =
-          transactions.run(
-              table, key, rules.cellsRead(), Set.of(), call, row -> rules.decide(row.cells()));
-    } else {
+    Optional<com.google.bigtable.v2.Row> inOneStep = Optional.empty();
+    if (!rules.appends() || version.allows(Feature.APPENDS)) {
       call.beginChange();
-      changed = rules.increment(table);
+      inOneStep = rules.applyOnServer(table);
     }
+    com.google.bigtable.v2.Row changed =
+        inOneStep.orElseGet(
+            () ->
+                transactions.run(
+                    table,
+                    key,
+                    rules.cellsRead(),
+                    Set.of(),
+                    call,
+                    row -> rules.decide(row.cells())));
     return ReadModifyWriteRowResponse.newBuilder().setRow(changed).build();
   }
 
@@ -135,31 +143,12 @@ public final class WriteHandlers {
   }
 
   private static Decision<CheckAndMutateRowResponse> choose(
-      boolean matched, RowMutations ifTrue, RowMutations ifFalse, Row row) {
+      boolean matched, RowMutations ifTrue, RowMutations ifFalse) {
     return new Decision<>(
         Optional.of(matched ? ifTrue : ifFalse)
             .filter(branch -> !branch.isEmpty())
-            .map(branch -> branch.toChange(row.cells())),
+            .map(RowMutations::toChange),
         _ -> CheckAndMutateRowResponse.newBuilder().setPredicateMatched(matched).build());
-  }
-
-  private void apply(Table table, RowMutations mutations, GatewayCall call) {
-    call.checkAlive();
-    if (mutations.columnsRead().isEmpty()) {
-      call.beginChange();
-      table.write(mutations.toChange(List.of()));
-    } else {
-      var tries = new AtomicInteger();
-      transactions.run(
-          table,
-          mutations.row(),
-          mutations.cellsRead(),
-          Set.of(),
-          call,
-          row ->
-              new Decision<>(
-                  Optional.of(mutations.toChange(row.cells(), tries.getAndIncrement())), _ -> row));
-    }
   }
 
   /** A caller who has left tries again, and this attempt must not then land after that one. */

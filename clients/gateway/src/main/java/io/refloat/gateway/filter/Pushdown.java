@@ -1,6 +1,5 @@
 package io.refloat.gateway.filter;
 
-import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.refloat.client.Cells;
 import io.refloat.client.Keys;
@@ -51,14 +50,6 @@ public record Pushdown(
         Integer.MAX_VALUE,
         ContentFilters.NONE,
         false);
-  }
-
-  /** These cells, and every version of some more columns. */
-  public Pushdown plus(Set<ColumnName> more) {
-    if (more.isEmpty()) {
-      return this;
-    }
-    return columns.isEmpty() ? NONE : of(Sets.union(columns, more), Integer.MAX_VALUE);
   }
 
   public Cells cells() {

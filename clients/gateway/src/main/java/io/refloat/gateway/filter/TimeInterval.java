@@ -25,7 +25,7 @@ public record TimeInterval(long first, long last) {
     return new TimeInterval(Math.max(first, other.first), Math.min(last, other.last));
   }
 
-  boolean isEmpty() {
+  public boolean isEmpty() {
     return first > last;
   }
 }

@@ -4,6 +4,7 @@ import io.refloat.shard.model.TimeRange;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,13 +42,13 @@ public final class Deletions {
    * Moves a cursor past the tombstones of the scope at whose first it stands, and returns those of
    * that scope.
    */
-  public Deletions pass(MergedCursor cursor, StoredCell first, Runnable onEach) {
+  public Deletions pass(MergedCursor cursor, StoredCell first, Consumer<StoredCell> onEach) {
     Deletions scope = narrower();
     StoredCell afterTombstones = first.afterAllOf(first.kind());
     StoredCell endOfScope = first.afterScopeOf(first.kind());
     StoredCell cell = first;
     do {
-      onEach.run();
+      onEach.accept(cell);
       scope.add(cell);
       if (scope.whole.tombstone().isBefore(cell.sequence())) {
         cursor.next();

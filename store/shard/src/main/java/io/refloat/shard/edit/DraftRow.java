@@ -82,7 +82,11 @@ final class DraftRow {
         continue;
       }
       Iterator<NewCell> following = set.tailSet(scope, false).iterator();
-      for (NewCell cell; following.hasNext() && scope.covers(cell = following.next()); ) {
+      while (following.hasNext()) {
+        NewCell cell = following.next();
+        if (!scope.covers(cell)) {
+          break;
+        }
         if (cell.kind() == CellType.PUT && times.contains(cell.timestamp())) {
           following.remove();
         } else {

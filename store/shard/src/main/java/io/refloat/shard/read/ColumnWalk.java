@@ -12,6 +12,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Goes to some columns of a row, in their stored order, and through their undeleted puts. */
 final class ColumnWalk {
+  private static final int FREE_RANGE_BYTES = 64;
+  private static final int BYTES_PER_RANGE = 4;
+  private static final int HEAP_PER_RANGE = 128;
+
   private final MergedCursor cursor;
   private final StoredCell row;
   private final Expiry expiry;
@@ -103,9 +107,20 @@ final class ColumnWalk {
         : wider;
   }
 
-  private void noteTombstone() {
-    scope.noteDeadCells(1);
+  private void noteTombstone(StoredCell tombstone) {
+    scope.noteDeadCells(1 + chargeRanges(tombstone, scope));
     noteMoves();
+  }
+
+  /** Counts the work and the memory of a tombstone with many ranges, and returns about how many. */
+  static long chargeRanges(StoredCell tombstone, ReadScope scope) {
+    if (tombstone.valueBytes() < FREE_RANGE_BYTES) {
+      return 0;
+    }
+    long ranges = tombstone.valueBytes() / BYTES_PER_RANGE;
+    scope.noteMoves(ranges);
+    scope.adjustCursors(ranges * HEAP_PER_RANGE);
+    return ranges;
   }
 
   private @Nullable StoredCell current() {

@@ -376,8 +376,8 @@ final class RowReader {
     return wider.pass(cursor, cell, this::noteTombstone);
   }
 
-  private void noteTombstone() {
-    deadCells++;
+  private void noteTombstone(StoredCell tombstone) {
+    deadCells += 1 + ColumnWalk.chargeRanges(tombstone, scope);
     noteMoves();
   }
 

@@ -10,7 +10,8 @@ import java.util.Map;
  * @param operations the splits, merges, moves, alters, creates and drops that completed
  * @param unasked those that the cluster completed by itself, by kind
  * @param faultsDuring how many struck while a recovery, an operation or a takeover was under way
- * @param extrasChecked for each {@link Extra}, the answers that it checked or the faults it staged
+ * @param extrasChecked for each {@link Extra}, the answers that it checked or the faults it staged,
+ *     and the trials of versions
  * @param notInjected the kinds of fault that this machine does not allow, each with the reason
  * @param excusedS the time in which the faults left too little to serve with
  * @param longestWaitS for the last shard at the end of a storm, with the bearable faults held

@@ -11,6 +11,7 @@ import io.refloat.drill.sideload.QueuedAlterations;
 import io.refloat.drill.sideload.ReusedTokens;
 import io.refloat.drill.sideload.SideLoad;
 import io.refloat.drill.sideload.SnapshotTrial;
+import io.refloat.drill.sideload.VersionTrial;
 import io.refloat.drill.stage.Stage;
 import io.refloat.protocol.admin.ServerStatus;
 import java.io.IOException;
@@ -26,8 +27,11 @@ import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** Runs the chosen {@link Extra}s of one drill. */
+/**
+ * Runs the chosen {@link Extra}s of one drill, and the {@link VersionTrial}s that every drill has.
+ */
 final class Extras implements AutoCloseable {
+  private static final String VERSIONS = "versions";
   private static final Duration FLOOD = Duration.ofSeconds(30);
   private static final Duration BETWEEN_PROBES = Duration.ofMillis(500);
 
@@ -44,6 +48,7 @@ final class Extras implements AutoCloseable {
   private final Map<Extra, SideLoad> amidStorms = new EnumMap<>(Extra.class);
   private final List<Turn> turns = new ArrayList<>();
   private final Map<Extra, Long> checked = new EnumMap<>(Extra.class);
+  private final SideLoad versions;
   private int turnsTaken;
 
   /** What is done between two storms. It returns how many answers or faults it has checked. */
@@ -61,6 +66,7 @@ final class Extras implements AutoCloseable {
     this.chosen = chosen;
     random = new SplittableRandom(Long.reverse(run.seed()));
     faults = new StagedFaults(run, stage, hardware, troubles, random.split());
+    versions = newLoad(VERSIONS);
   }
 
   /** Starts those that run amid the storms. */
@@ -69,6 +75,7 @@ final class Extras implements AutoCloseable {
     if (obstacle.isPresent() && !chosen.isEmpty()) {
       throw new IllegalArgumentException("no extras can be staged: " + obstacle.get());
     }
+    VersionTrial.start(versions);
     for (Extra extra : chosen.stream().sorted().toList()) {
       checked.put(extra, 0L);
       switch (extra) {
@@ -90,9 +97,9 @@ final class Extras implements AutoCloseable {
   }
 
   private List<SideLoad> trials() {
-    return Stream.of(Extra.SNAPSHOTS, Extra.FILES)
-        .filter(chosen::contains)
-        .map(this::lasting)
+    return Stream.concat(
+            Stream.of(versions),
+            Stream.of(Extra.SNAPSHOTS, Extra.FILES).filter(chosen::contains).map(this::lasting))
         .toList();
   }
 
@@ -128,20 +135,22 @@ final class Extras implements AutoCloseable {
     amidStorms.forEach((extra, load) -> checked.put(extra, load.checked()));
     var byName = new LinkedHashMap<String, Long>();
     checked.forEach((extra, count) -> byName.put(extra.toString(), count));
+    byName.put(VERSIONS, versions.checked());
     return byName;
   }
 
   @Override
   public void close() {
     amidStorms.values().forEach(SideLoad::close);
+    versions.close();
   }
 
   private SideLoad lasting(Extra extra) {
-    return amidStorms.computeIfAbsent(extra, this::newLoad);
+    return amidStorms.computeIfAbsent(extra, it -> newLoad(it.toString()));
   }
 
-  private SideLoad newLoad(Extra extra) {
-    String name = stage.table() + "-" + extra + "-" + turnsTaken;
+  private SideLoad newLoad(String kind) {
+    String name = stage.table() + "-" + kind + "-" + turnsTaken;
     return new SideLoad(
         name, stage.coordinators(), run.violations(), stage.load().setbacks(), random.nextLong());
   }
@@ -150,7 +159,7 @@ final class Extras implements AutoCloseable {
   private long flood(Extra extra, Function<SideLoad, String> start)
       throws IOException, InterruptedException {
     List<ServerStatus> servers = stage.liveServers();
-    SideLoad flood = newLoad(extra);
+    SideLoad flood = newLoad(extra.toString());
     String table;
     try (flood) {
       table = start.apply(flood);

@@ -61,7 +61,7 @@ final class PatientOperator {
     }
   }
 
-  private void splitOrMerge() throws InterruptedException {
+  void splitOrMerge() throws InterruptedException {
     ByteString key = ByteString.copyFromUtf8(Integer.toString(random.nextInt(1, 10)));
     try {
       submit(

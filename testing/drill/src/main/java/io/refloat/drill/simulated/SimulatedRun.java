@@ -7,11 +7,14 @@ import io.refloat.client.RefloatException;
 import io.refloat.client.ShardInfo;
 import io.refloat.client.TableInfo;
 import io.refloat.coordinator.balancing.BalancerSettings;
+import io.refloat.drill.history.Promise;
 import io.refloat.drill.history.TableCall;
 import io.refloat.drill.history.Window;
 import io.refloat.drill.load.Load;
 import io.refloat.drill.load.LoadPlan;
 import io.refloat.drill.load.LoadReport;
+import io.refloat.drill.sideload.TrialSetting;
+import io.refloat.drill.sideload.VersionTrial;
 import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.VersionRange;
 import io.refloat.protocol.admin.ClusterStatus;
@@ -25,6 +28,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -168,10 +172,7 @@ public final class SimulatedRun {
     try (Load load = Load.create(driver, client, plan)) {
       var upgrade = new SimulatedUpgrade(store, client.admin());
       CompletableFuture<?> finalized = finalizeAmidTheFaults(upgrade);
-      Suffered suffered =
-          seed % SEEDS_PER_TRIALS == 1
-              ? sufferFaultsBeside(List.of(SnapshotRun::runTrial, files), load, plan)
-              : sufferFaults(load, plan);
+      Suffered suffered = sufferFaultsBeside(trialsWith(files), load, plan);
       awaitStatus("the upgrade is finalized", _ -> finalized.isDone());
       finalized.join();
       comeToRest();
@@ -208,6 +209,20 @@ public final class SimulatedRun {
     }
   }
 
+  private List<TrialOperators.Trial> trialsWith(TrialOperators.Trial files) {
+    if (seed % SEEDS_PER_TRIALS == 1) {
+      return List.of(SnapshotRun::runTrial, files, SimulatedRun::runVersionTrial);
+    }
+    return seed % SEEDS_PER_OLD_CLUSTER == 2 ? List.of(SimulatedRun::runVersionTrial) : List.of();
+  }
+
+  private static void runVersionTrial(TrialSetting setting) throws InterruptedException {
+    Optional<String> wrong = new VersionTrial(setting).run();
+    if (wrong.isPresent()) {
+      throw new AssertionError(Promise.SELECTED_CELLS + ": " + wrong.get());
+    }
+  }
+
   private CompletableFuture<?> finalizeAmidTheFaults(SimulatedUpgrade upgrade) {
     var delay = Duration.ofNanos(new SplittableRandom(seed).nextLong(FAULTS_FOR.toNanos()));
     return CompletableFuture.runAsync(
@@ -227,6 +242,9 @@ public final class SimulatedRun {
 
   private Suffered sufferFaultsBeside(List<TrialOperators.Trial> trials, Load load, LoadPlan plan)
       throws InterruptedException {
+    if (trials.isEmpty()) {
+      return sufferFaults(load, plan);
+    }
     var operators = new TrialOperators(this);
     operators.start(trials);
     Suffered suffered = sufferFaults(load, plan);
