@@ -1,6 +1,6 @@
 # What a failed scan had printed was imported as a whole table
 
-Id: OP7, BG4 (N20). Status: fixed in part.
+Id: OP7, BG4 (N20). Status: fixed.
 
 Found by: an independent test of the operator's tools at `67bf8071`.
 
@@ -16,10 +16,10 @@ The array stays open, and an export's parts stay in `_temporary` until all are w
 **A killed scan** still looked like an empty table until it had filled its buffer of 64 KiB, so the first cell is now flushed. And a full pipe could cut a large write just after a newline.
 Output is now written in pieces of at most 4 KiB, which a pipe takes whole or not at all, and none is split after a newline. That takes 16 times as many system calls.
 
-**What is left.** A scan that is killed before its first row has printed nothing, just like that of an empty table. It may not have run at all, so only `import` could help, by refusing empty input. That would break the copying of empty tables.
+**What that left,** until [exports got a first and a last line](dropped-lines-go-unnoticed.md#the-cure) and `import` refused an empty input. A scan that is killed before its first row has printed nothing, just like that of an empty table. It may not have run at all, so only `import` could help, by refusing empty input. That would break the copying of empty tables.
 A file or socket takes no write whole, so a kill amid one can still end it just after a newline.
 
-**Tests.** `StoreCommandsTest.whatAFailedScanHasPrinted…` and `aFailedExportLeavesNoPart…` failed without the fix, as did `ExportProcessTest.aScanThatIsKilledAtAFullPipe…` and `soDoesOneThatIsKilled…`. `whatAScanLeavesThatIsKilledBeforeItsFirstRow…` is an expected failure.
+**Tests.** `StoreCommandsTest.whatAFailedScanHasPrinted…` and `aFailedExportLeavesNoPart…` failed without the fix, as did `ExportProcessTest.aScanThatIsKilledAtAFullPipe…` and `soDoesOneThatIsKilled…`. `whatAScanLeavesThatIsKilledBeforeItsFirstRow…` was an expected failure.
 
 **Cost.** The output of a failed `scan --json` is no JSON value.
 

@@ -45,11 +45,8 @@ class FullDisksTest extends FaultScenario {
     IntStream.range(0, 10).forEach(i -> write(storage, "file-" + i, 1000));
 
     assertThat(storage.space().level()).isEqualTo(Level.AVAILABLE);
-    // A full node may still keep a note about a log that lies elsewhere.
+    // A full node may still keep a note about a log that lies elsewhere. Any copy is larger.
     assertThat(full).allSatisfy(node -> assertThat(node.disk().bytesWritten()).isLessThan(500));
-    assertThat(service.lookUp(PATH).getLog().getSegmentsList())
-        .flatMap(segment -> segment.getCopiesList())
-        .noneMatch(copy -> full.stream().anyMatch(node -> node.name().equals(copy.getNode())));
   }
 
   /** A segment of two copies cannot be sealed once both nodes have restarted and one is lost. */

@@ -41,6 +41,9 @@ public final class CellLinesFuzz implements FuzzTarget {
 
   @Override
   public List<byte[]> seeds() {
-    return List.of("row\tf:q\tvalue\r\n\n\\x00\tf:\\t\t\\\\ é\n".getBytes(UTF_8));
+    return List.of(
+        "row\tf:q\tvalue\r\n\n\\x00\tf:\\t\t\\\\ é\n".getBytes(UTF_8),
+        "# refloat export, part 1 of 2\n# end of export, 0 cells, crc32c 00000000\n"
+            .getBytes(UTF_8));
   }
 }

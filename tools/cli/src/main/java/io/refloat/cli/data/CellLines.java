@@ -10,13 +10,15 @@ import io.refloat.protocol.Limits;
 import io.refloat.protocol.text.TextLines;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads and checks lines of row, F:Q, value and perhaps a timestamp, with tabs between them. Blank
- * lines are skipped. Only its newline shows that a line is whole.
+ * lines are skipped, and so are the first and last of an export, which is checked. Only its newline
+ * shows that a line is whole.
  */
 final class CellLines {
   /** What a failed scan prints last. No line has so many tabs, whatever is joined to it. */
@@ -29,6 +31,7 @@ final class CellLines {
   private static final int MAX_LINE_BYTES = 4 * Limits.MAX_CHANGE_BYTES;
 
   private final TextLines lines;
+  private final ExportCheck exports = new ExportCheck();
   private final Set<String> families;
   private final TableTime time;
 
@@ -75,24 +78,32 @@ final class CellLines {
 
   /** Null at the end. Throws {@link TextLines.BadLineException}. */
   @Nullable Line next() throws IOException {
-    String text;
-    do {
-      text = lines.next();
-      if (text == null) {
-        return null;
-      }
+    for (String text = lines.next(); text != null; text = lines.next()) {
       if (text.startsWith(CUT_OFF)) {
         throw lines.bad("the scan that printed this failed, so the input is cut off here");
       }
       if (!lines.isTerminated()) {
         throw lines.bad("it does not end with a newline, so the input may have been cut off");
       }
-    } while (text.isBlank());
+      try {
+        if (!text.isBlank() && exports.isCell(text)) {
+          return parse(text);
+        }
+      } catch (IllegalArgumentException | RefloatException e) {
+        throw lines.bad(String.valueOf(e.getMessage()));
+      }
+    }
     try {
-      return parse(text);
-    } catch (IllegalArgumentException | RefloatException e) {
+      exports.end();
+    } catch (IllegalArgumentException e) {
       throw lines.bad(String.valueOf(e.getMessage()));
     }
+    return null;
+  }
+
+  /** As {@link ExportCheck#remark}, once all has been read. */
+  Optional<String> remark() {
+    return exports.remark();
   }
 
   private Line parse(String text) {

@@ -130,7 +130,8 @@ public final class ExportCommand extends ClientCommand {
       for (int i = 0; i < shards.size(); i++) {
         Scan scan = Scan.range(shards.get(i).start(), shards.get(i).end());
         Path file = to.resolve(String.format(Locale.ROOT, "part-%07d.tsv", i));
-        var _ = parts.submit(() -> export(table, scan, time, file));
+        var part = new ExportPart(i + 1, shards.size());
+        var _ = parts.submit(() -> export(table, scan, time, part, file));
       }
       long cells = 0;
       for (int done = 0; done < shards.size(); done++) {
@@ -146,10 +147,11 @@ public final class ExportCommand extends ClientCommand {
     }
   }
 
-  private long export(Table table, Scan scan, TableTime time, Path path) throws IOException {
+  private long export(Table table, Scan scan, TableTime time, ExportPart part, Path path)
+      throws IOException {
     try (var file = new FileOutputStream(path.toFile())) {
       var out = new PrintStream(new BufferedOutputStream(file, 1 << 16), false, UTF_8);
-      long cells = reading.print(table, scan, time, new Output(out, System.err, false));
+      long cells = reading.print(table, scan, time, part, new Output(out, System.err, false));
       if (out.checkError()) {
         throw new IOException("cannot write " + path);
       }

@@ -17,7 +17,7 @@ public final class GetCommand extends RowCommand {
 
   @Override
   void run(Table table, ByteString row, Supplier<TableTime> time) {
-    if (reading.print(table, Scan.row(row), time.get(), output()) == 0 && !output().json()) {
+    if (reading.print(table, Scan.row(row), time.get(), null, output()) == 0 && !output().json()) {
       output().note("(no cells)");
     }
   }

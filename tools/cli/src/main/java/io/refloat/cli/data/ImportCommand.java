@@ -39,6 +39,7 @@ import picocli.CommandLine.Parameters;
       "Write the cells on standard input: row, F:Q and value, with tabs between them.",
       "A fourth field, @MICROS, gives the version's timestamp, as 'scan --tsv --versions N' prints it.",
       "An s after it says that a server picked it, so that a gateway's put at its millisecond replaces it.",
+      "An export is checked against its first and last lines, and an empty input is refused.",
       "The input is UTF-8. Inside a field, write \\\\, \\t, \\n, \\r and \\xNN. Every line ends with a newline. The input"
           + " is first copied to a temporary file and checked, so a bad line changes nothing. Of two lines for one version the later"
           + " wins. Exit code 0 means that every cell was acknowledged."
@@ -133,6 +134,7 @@ public final class ImportCommand extends ClientCommand {
     } catch (TextLines.BadLineException badLine) {
       throw new CommandFailure(badLine.getMessage() + "; nothing was imported", badLine);
     }
+    lines.remark().ifPresent(output()::note);
     return cells;
   }
 

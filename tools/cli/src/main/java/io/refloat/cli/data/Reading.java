@@ -85,7 +85,8 @@ final class Reading {
       description =
           "Row, F:Q and value, as 'refloat import' reads them. With --versions, also @MICROS, with"
               + " an s after it if a server picked it. A copy"
-              + " needs that, or it has only the newest versions, and with new timestamps.")
+              + " needs that, or it has only the newest versions, and with new timestamps."
+              + " A scan then begins and ends with lines by which import checks that it is whole.")
   private boolean tsv;
 
   /**
@@ -131,11 +132,16 @@ final class Reading {
   /**
    * Prints cells as they come, and returns how many there were. Only a success ends the array, or
    * the last line.
+   *
+   * @param part what the lines are, if they have timestamps, or null if they are no export
    */
-  long print(Table table, Scan scan, TableTime time, Output output) {
+  long print(Table table, Scan scan, TableTime time, @Nullable ExportPart part, Output output) {
     long count = 0;
-    var lines = new TsvPrinter(versions != null, time);
+    var lines = new TsvPrinter(versions != null, time, versions != null ? part : null);
     boolean asTsv = isTsv(output);
+    if (asTsv) {
+      lines.begin(output.stream());
+    }
     for (Row row : table.scan((inPieces ? scan.inPieces() : scan).select(time.applyTo(cells())))) {
       String key = escape(row.key());
       PrintStream out = output.stream();
@@ -153,12 +159,12 @@ final class Reading {
         }
       }
     }
-    if (count == 0) {
+    if (asTsv) {
+      lines.end(output.stream());
+    } else if (count == 0) {
       output.result(List.of(), () -> "");
     } else if (output.json()) {
       output.stream().println("\n]");
-    } else if (asTsv) {
-      output.stream().println();
     }
     return count;
   }

@@ -77,6 +77,7 @@ public final class ScanCommand extends ClientCommand {
         client.table(table),
         (reverse ? scan.inReverse() : scan).limit(limit),
         TableTime.of(client, table),
+        new ExportPart(1, 1),
         output());
   }
 

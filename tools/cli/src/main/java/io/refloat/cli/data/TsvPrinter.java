@@ -6,11 +6,12 @@ import io.refloat.cli.frame.Escapes;
 import io.refloat.client.Cell;
 import java.io.PrintStream;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Prints the lines that {@link CellLines} reads. An export has billions, so none becomes a string.
  * Each line's newline is written with the next line, so that the output of a process that is killed
- * does not look whole. The caller ends the last.
+ * does not look whole.
  */
 final class TsvPrinter {
   /** For the separators, and a timestamp with its marks. */
@@ -21,6 +22,9 @@ final class TsvPrinter {
 
   private final TableTime time;
 
+  /** Null unless the lines are an export. */
+  private final @Nullable ExportPart part;
+
   /** Begins with {@code headBytes} of a newline and the last cell's key and family. */
   private ByteBuffer line = ByteBuffer.allocate(0);
 
@@ -29,9 +33,27 @@ final class TsvPrinter {
   private String key = "";
   private String family = "";
 
-  TsvPrinter(boolean withTimestamps, TableTime time) {
+  TsvPrinter(boolean withTimestamps, TableTime time, @Nullable ExportPart part) {
+    this.part = part;
     this.time = time;
     this.withTimestamps = withTimestamps;
+  }
+
+  void begin(PrintStream out) {
+    if (part != null) {
+      out.print(part.firstLine());
+      isFirst = false;
+    }
+  }
+
+  /** Only for a success. */
+  void end(PrintStream out) {
+    if (part != null) {
+      out.print("\n" + part.lastLine());
+    }
+    if (!isFirst) {
+      out.println();
+    }
   }
 
   void print(String escapedKey, Cell cell, PrintStream out) {
@@ -49,6 +71,9 @@ final class TsvPrinter {
     if (withTimestamps) {
       line.put(
           ("\t@" + time.digitsOf(cell) + (cell.picked() ? CellLines.PICKED : "")).getBytes(UTF_8));
+    }
+    if (part != null) {
+      part.add(line.array(), 1, line.position() - 1);
     }
     int from = isFirst ? 1 : 0;
     isFirst = false;

@@ -10,7 +10,6 @@ import io.refloat.cli.Main;
 import io.refloat.client.ClientOptions;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.RowChange;
-import io.refloat.knownbug.KnownBug;
 import io.refloat.localcluster.LocalCluster;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -111,7 +110,6 @@ class ExportProcessTest {
   }
 
   @Test
-  @KnownBug(id = "OP7", failsWith = "[the exit code of the import]")
   void whatAScanLeavesThatIsKilledBeforeItsFirstRowIsNotImported() throws Exception {
     succeed("table create t --family f");
     succeed("put t row f:q v");

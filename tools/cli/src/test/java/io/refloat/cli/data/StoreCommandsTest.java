@@ -19,7 +19,6 @@ import io.refloat.client.Row;
 import io.refloat.client.RowChange;
 import io.refloat.client.Scan;
 import io.refloat.client.Table;
-import io.refloat.knownbug.KnownBug;
 import io.refloat.localcluster.LocalCluster;
 import io.refloat.localcluster.Role;
 import java.io.ByteArrayInputStream;
@@ -35,6 +34,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -133,8 +133,7 @@ class StoreCommandsTest {
     importInto("repeated", "r\tm:q\tone\nr\tm:q\ttimed\t@7\nr\tm:q\ttwo\nr\tm:q\tthree\n");
 
     assertThat(
-            succeed("scan repeated --tsv --versions 5")
-                .out()
+            cellsIn(succeed("scan repeated --tsv --versions 5").out())
                 .lines()
                 .map(it -> it.split("\t", -1)[2]))
         .containsExactly("three", "timed");
@@ -224,8 +223,9 @@ class StoreCommandsTest {
 
     String options = help.substring(help.lastIndexOf("--tsv"), help.indexOf(" > cells.tsv"));
 
-    assertThat(succeed("scan stamped " + options).out()).isEqualTo(cells);
-    assertThat(succeed("scan stamped --tsv --versions 1").out()).isEqualTo("row\tm:q\tnew\t@9\n");
+    assertThat(cellsIn(succeed("scan stamped " + options).out())).isEqualTo(cells);
+    assertThat(cellsIn(succeed("scan stamped --tsv --versions 1").out()))
+        .isEqualTo("row\tm:q\tnew\t@9\n");
   }
 
   @Test
@@ -402,7 +402,9 @@ class StoreCommandsTest {
     assertThat(importInto("deep", cells).exitCode()).isZero();
 
     for (String how : List.of("scan deep", "scan deep --in-pieces", "get deep row")) {
-      assertThat(succeed(how + " --tsv --versions 6").out().equals(cells)).as(how).isTrue();
+      assertThat(cellsIn(succeed(how + " --tsv --versions 6").out()).equals(cells))
+          .as(how)
+          .isTrue();
     }
   }
 
@@ -709,7 +711,8 @@ class StoreCommandsTest {
       assertThat(importInto(how, lines).out()).contains("Imported 4");
 
       assertThat(
-              succeed("scan " + table + " --tsv --versions 2").out().replaceAll("@\\d{16}", "@now"))
+              cellsIn(succeed("scan " + table + " --tsv --versions 2").out())
+                  .replaceAll("@\\d{16}", "@now"))
           .isEqualTo("0\tm:\\t\té\t@7s\n0\tm:\\t\tolder\t@5\nf\tm:q\tnew\t@nows\n");
     }
   }
@@ -725,8 +728,8 @@ class StoreCommandsTest {
 
     succeed("snapshot export to-export --to " + to);
 
-    assertThat(to.resolve("part-0000000.tsv")).content(UTF_8).isEqualTo(low);
-    assertThat(to.resolve("part-0000001.tsv")).content(UTF_8).isEqualTo(high);
+    assertThat(to.resolve("part-0000000.tsv")).content(UTF_8).isEqualTo(part(1, low));
+    assertThat(to.resolve("part-0000001.tsv")).content(UTF_8).isEqualTo(part(2, high));
     assertThat(to.resolve("_SUCCESS")).exists();
     assertThat(succeed("table list").out()).doesNotContain("export-");
     fail("snapshot export to-export --to " + to, "is not empty");
@@ -764,15 +767,69 @@ class StoreCommandsTest {
   }
 
   @Test
-  @KnownBug(id = "N20", failsWith = "cut off")
-  void norDoesAScanWhoseLastLinesAnotherProgramHasDropped() {
+  void norDoesAnExportThatAnotherProgramHasCutOrChanged() {
+    succeed("table create whole --family m");
     succeed("table create shortened --family m");
-    importInto("shortened", "a\tm:q\tv\nb\tm:q\tv\n");
-    String whole = succeed("scan shortened --tsv").out();
+    importInto("whole", "a\tm:q\tone\t@1\nb\tm:q\ttwo\t@1\n");
+    String whole = succeed("scan whole --tsv --versions 1").out();
 
-    Invocation part = importInto("shortened", whole.substring(0, whole.indexOf("b\t")));
+    for (String how : List.of("shortened", "shortened --bulk")) {
+      for (int end = 0; end < whole.length(); end++) {
+        assertThat(importInto(how, whole.substring(0, end)).err())
+            .as("cut at %d", end)
+            .contains("nothing was imported");
+      }
+      String head = whole.substring(0, whole.indexOf("b\t"));
+      assertThat(importInto(how, head).err()).hasLineCount(1).contains("cut off");
+      assertThat(importInto(how, head + whole).err()).contains("cut off");
+      assertThat(importInto(how, whole.substring(head.length())).err()).contains("cut off");
+      assertThat(importInto(how, whole.replace("a\tm:q\tone\t@1\n", "")).err()).contains("missing");
+      assertThat(importInto(how, whole.replace("two", "too")).err()).contains("changed");
+      assertThat(importInto(how, "\n").err()).contains("empty");
+    }
+    assertThat(succeed("scan shortened --tsv").out()).isEmpty();
+  }
 
-    assertThat(part.err()).contains("cut off");
+  @Test
+  void anExportAsAnEditorSavesItIsWholeAndSoIsOneOfNoCells() {
+    succeed("table create edited --family m");
+    String none = succeed("scan edited --tsv --versions 1").out();
+    assertThat(importInto("edited", none).out()).contains("Imported 0");
+    importInto("edited", "# refloat export\tm:q\té\t@1\n# end of export\tm:q\t\t@1\n");
+    String export = succeed("scan edited --tsv --versions 1").out();
+
+    String saved = MARK + export.replace("\n", "\r\n") + "\r\n";
+
+    assertThat(importInto("edited", saved + "plain\tm:q\tv\n" + export).out())
+        .contains("Imported 5");
+  }
+
+  @Test
+  void thePartsOfAnExportAreImportedAllTogetherOrOneAtATime() {
+    succeed("table create parted --family m");
+    List<String> parts =
+        IntStream.rangeClosed(1, 3)
+            .mapToObj(it -> part(it, it + "\tm:q\tv\t@1\n").replace(" of 2", " of 3"))
+            .toList();
+
+    assertThat(importInto("parted", parts.get(0) + parts.get(2)).err())
+        .contains("only 2 of an export's 3 parts", "nothing was imported");
+    Invocation alone = importInto("parted", parts.get(1));
+    assertThat(alone.exitCode()).isZero();
+    assertThat(alone.err()).contains("only one of the export's 3 parts");
+    assertThat(importInto("parted", String.join("", parts.reversed())).out())
+        .contains("Imported 3");
+  }
+
+  private static String part(int number, String cells) {
+    var checksum = new CRC32C();
+    checksum.update(cells.getBytes(UTF_8));
+    return "# refloat export, part %d of 2\n%s# end of export, %d cells, crc32c %08x\n"
+        .formatted(number, cells, cells.lines().count(), checksum.getValue());
+  }
+
+  private static String cellsIn(String export) {
+    return export.lines().filter(it -> it.contains("\t")).map(it -> it + "\n").collect(joining());
   }
 
   private static Invocation scanOfATableThatIsDropped(String form) {
