@@ -25,7 +25,8 @@ The third is the real design question. A plain `get` simply failed on such rows,
 The position names the last edit that the first piece saw. Memory tables can leave out later edits already, since they do so for edits that are not yet durable. So even a
 row that is written all the time reads well. Once a later edit *of this row's remainder* has reached a run or a file, the older version may be gone. The server then says that the row has
 changed, and the client begins it again, ten times at most. The client puts the pieces together, so `get` and `scan` return rows of up to 256 MB whole. `Scan.inPieces()` and
-`--in-pieces` remain for larger ones, and say that each piece has its own instant.
+`--in-pieces` remain for larger ones, and say that a later piece may have a later instant. They once gave up the first piece's instant at once. Since [HBase's API](hbase-api.md) streams wide rows through them,
+they keep it until the server says that it cannot, which also removed a special case for very deep columns.
 
 That was not enough for a row that takes longer to read than the time between two seals. The server [now keeps](../bugs/busy-wide-row-unreadable.md) the first piece's tables while it has room.
 

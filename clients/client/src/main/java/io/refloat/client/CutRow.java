@@ -21,9 +21,6 @@ record CutRow(
     int begunColumns,
     List<Row> pieces,
     long bytes) {
-  /** Passing so many versions again costs a server about as much as a piece does. */
-  private static final int MANY_VERSIONS = 50_000;
-
   static CutRow of(@Nullable CutRow before, Row piece, ScanReply reply, boolean keepsPieces) {
     Cell last = before == null ? null : before.last;
     int columns = before == null ? 0 : before.begunColumns;
@@ -50,14 +47,6 @@ record CutRow(
   /** How many have come whole. One that is cut is counted with the piece that ends it. */
   int columns() {
     return begunColumns - (after.hasTimestampMicros() && !after.getNoneReturned() ? 1 : 0);
-  }
-
-  /**
-   * Whether the next piece is best read at this one's instant. At any other, the server must count
-   * the column's versions from the top.
-   */
-  boolean isDeepInAColumn() {
-    return after.getKeptVersionsList().stream().anyMatch(it -> it >= MANY_VERSIONS);
   }
 
   /** The same, but its rest is read as it is then. */

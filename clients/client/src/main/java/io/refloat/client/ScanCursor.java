@@ -136,11 +136,10 @@ record ScanCursor(
     }
     ByteString keyAfter = Scan.keyAfter(piece.key());
     if (reply.hasCut() && (maxColumns() <= 0 || row.columns() < maxColumns())) {
-      CutRow rest = scan.pieces() && !row.isDeepInAColumn() ? row.atAnyInstant() : row;
       ByteString atRow = scan.reversed() ? keyAfter : piece.key();
       return new Step(
           scan.pieces() ? rows : List.of(),
-          new ScanCursor(scan, atRow, rowsLeft, rest, failedTries, isShort(reply)));
+          new ScanCursor(scan, atRow, rowsLeft, row, failedTries, isShort(reply)));
     }
     boolean hasCells = row.last() != null;
     return new Step(
