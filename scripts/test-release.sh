@@ -1,11 +1,11 @@
 #!/usr/bin/env bash
-# Takes a release archive and the shaded client, and uses them as someone would who has a JDK and no
-# Maven, git or sources.
+# Takes a release archive, the shaded client and the jar for HBase's API, and uses them as someone
+# would who has a JDK and no Maven, git or sources.
 set -euo pipefail
 shopt -s extglob
 root=$(readlink -f "$(dirname "$0")/..")
 source "$root/scripts/jdk.sh"
-archive=$1 shaded_client=$2
+archive=$1 shaded_client=$2 hbase_api=$3
 scratch=$(mktemp -d)
 home="$scratch/moved here"
 aws=(AWS_EC2_METADATA_DISABLED=true AWS_REGION=us-east-1)
@@ -53,6 +53,9 @@ coordinators=$(refloat cluster up | sed -n 's/^Clients connect to //p')
 [[ $("$JAVA_HOME/bin/java" --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow \
   -cp "$root/clients/gateway/target/clients/hbase/*:$shaded_client" Hello.java "$coordinators") == *'host-2 0.12'* ]] ||
   fail "the shaded client does not work beside HBase's"
+hbase=$root/clients/hbase/target/hbase
+[[ $("$hbase/java" -cp "$hbase:$hbase/lib/*:$hbase_api" "$root/examples/HelloHBase.java" "$coordinators") == *'host-2 0.12'* ]] ||
+  fail "an HBase program does not run on Java 17 with our jar"
 refloat cluster down >/dev/null
 
 # The gateway, Hadoop and YCSB come in archives of their own, and only the processes that use them open their jars.

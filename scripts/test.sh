@@ -10,7 +10,7 @@ readonly JARS=(jar:jar jar:test-jar)
 readonly LOGS=$root/target/test-logs
 
 # Longest first, so that the lanes end together.
-readonly SUITES=(commands drills simulated other-drills files upgrade rest static)
+readonly SUITES=(commands drills simulated other-drills files upgrade rest hbase static)
 
 readonly STORE_DRILLS=io/refloat/cli/drill/StoreDrillsTest
 readonly NOT_FAST='!*Crash*Test,!*ModelTest,!AdmissionTest'
@@ -41,7 +41,8 @@ start_modules() {
 
 try_release() {
   build_client package && scripts/test-release.sh "$archive" \
-    "$root"/clients/client-shaded/target/client/refloat-client-shaded-*.jar
+    "$root"/clients/client-shaded/target/client/refloat-client-shaded-*.jar \
+    "$root"/clients/hbase/target/client/refloat-hbase-*.jar
 }
 
 run_suite() {
@@ -61,8 +62,9 @@ run_suite() {
     fast) start_modules $((($(processor_count) + 3) / 4)) ",$NOT_FAST" ;;
     rest) # takes whatever the others do not name, so a new test cannot be left out
       start_tests 1 "$(packages gateway)"
-      start_tests 1 "**/*Test,$(packages '!'{cli,fileservice,hdfs,drill,coordinator,procedure,shard,server,client,gateway})"
+      start_tests 1 "**/*Test,$(packages '!'{cli,fileservice,hdfs,drill,coordinator,procedure,shard,server,client,gateway,hbase})"
       ;;
+    hbase) start_tests 1 "$(packages hbase)" ;;
     upgrade) start scripts/test-upgrade.sh "$archive" ;;
     static)
       start lint
@@ -115,6 +117,12 @@ run_lanes() {
   return $status
 }
 
+# The other programs that a suite runs, or with no name that all do.
+install_for() {
+  if [[ ${1:-rest} =~ rest|static ]]; then scripts/install-bigtable-clients && scripts/install-s3-server || return; fi
+  if [[ ${1:-hbase} =~ hbase|static ]]; then scripts/install-hbase; fi
+}
+
 # With a name, only that suite.
 test_everything() {
   local suite=${1:-} archive installing
@@ -124,7 +132,7 @@ test_everything() {
   fi
   check_planted
   # It mostly waits for downloads, so the build goes on beside it.
-  if [[ ${suite:-rest} =~ rest|static ]]; then scripts/install-bigtable-clients && scripts/install-s3-server; fi &
+  install_for "$suite" &
   installing=$!
   maven --quiet --threads 8 test-compile "${JARS[@]}" # so that the suites find them made, and write none
   wait $installing

@@ -2,8 +2,12 @@ package io.refloat.hbase;
 
 import io.refloat.hbase.admin.RefloatAsyncAdminBuilder;
 import io.refloat.hbase.admin.RefloatAsyncRegionLocator;
+import io.refloat.hbase.buffer.RefloatAsyncMutatorBuilder;
 import io.refloat.hbase.call.ClusterLink;
+import io.refloat.hbase.call.TableCalls;
 import io.refloat.hbase.mapping.Failures;
+import io.refloat.hbase.table.RefloatAsyncTableBuilder;
+import io.refloat.hbase.table.TableOptions;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -29,9 +33,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RefloatAsyncConnection implements AsyncConnection {
   private final ClusterLink link;
+  private final TableOptions options;
 
   public RefloatAsyncConnection(Configuration settings) throws IOException {
     link = new ClusterLink(settings);
+    options = TableOptions.of(link);
   }
 
   /** The form that HBase 2.6 calls. */
@@ -48,24 +54,24 @@ public final class RefloatAsyncConnection implements AsyncConnection {
 
   @Override
   public AsyncTableBuilder<AdvancedScanResultConsumer> getTableBuilder(TableName name) {
-    throw Failures.unsupported("tables yet");
+    return RefloatAsyncTableBuilder.of(this, new TableCalls(link, name), options);
   }
 
   @Override
   public AsyncTableBuilder<ScanResultConsumer> getTableBuilder(
       TableName name, ExecutorService pool) {
-    throw Failures.unsupported("tables yet");
+    return RefloatAsyncTableBuilder.of(this, new TableCalls(link, name), options, pool);
   }
 
   @Override
   public AsyncBufferedMutatorBuilder getBufferedMutatorBuilder(TableName name) {
-    throw Failures.unsupported("mutators yet");
+    return new RefloatAsyncMutatorBuilder(new TableCalls(link, name), Runnable::run);
   }
 
   @Override
   public AsyncBufferedMutatorBuilder getBufferedMutatorBuilder(
       TableName name, ExecutorService pool) {
-    throw Failures.unsupported("mutators yet");
+    return new RefloatAsyncMutatorBuilder(new TableCalls(link, name), pool);
   }
 
   @Override

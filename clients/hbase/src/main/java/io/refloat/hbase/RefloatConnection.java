@@ -2,8 +2,11 @@ package io.refloat.hbase;
 
 import io.refloat.hbase.admin.Admins;
 import io.refloat.hbase.admin.RefloatRegionLocator;
+import io.refloat.hbase.buffer.RefloatBufferedMutator;
 import io.refloat.hbase.call.ClusterLink;
-import io.refloat.hbase.mapping.Failures;
+import io.refloat.hbase.call.TableCalls;
+import io.refloat.hbase.table.RefloatTableBuilder;
+import io.refloat.hbase.table.TableOptions;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
@@ -26,10 +29,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RefloatConnection implements Connection {
   private final ClusterLink link;
+  private final TableOptions options;
   private volatile boolean aborted;
 
   public RefloatConnection(Configuration settings) throws IOException {
     link = new ClusterLink(settings);
+    options = TableOptions.of(link);
   }
 
   /** The form that HBase 2.5 calls. */
@@ -51,7 +56,7 @@ public final class RefloatConnection implements Connection {
 
   @Override
   public TableBuilder getTableBuilder(TableName name, @Nullable ExecutorService pool) {
-    throw Failures.unsupported("tables yet");
+    return new RefloatTableBuilder(this, new TableCalls(link, name), options);
   }
 
   @Override
@@ -61,7 +66,7 @@ public final class RefloatConnection implements Connection {
 
   @Override
   public BufferedMutator getBufferedMutator(BufferedMutatorParams params) throws IOException {
-    throw Failures.refusal("mutators yet");
+    return new RefloatBufferedMutator(link, params);
   }
 
   @Override

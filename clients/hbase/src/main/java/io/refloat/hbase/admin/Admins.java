@@ -111,7 +111,7 @@ public final class Admins implements InvocationHandler {
     var cluster = new Cluster(link);
     var regions = new Regions(cluster);
     var namespaces = new NamespaceCalls(cluster);
-    var tables = new TableCalls(cluster, namespaces);
+    var tables = new SchemaCalls(cluster, namespaces);
     var ofRegions = new RegionCalls(cluster, regions);
     var snapshots = new SnapshotCalls(cluster, namespaces);
     return List.of(

@@ -20,11 +20,11 @@ import org.apache.hadoop.hbase.util.Pair;
  */
 @SuppressWarnings("deprecation")
 final class DeprecatedCalls {
-  private final TableCalls tables;
+  private final SchemaCalls tables;
   private final RegionCalls regions;
   private final SnapshotCalls snapshots;
 
-  DeprecatedCalls(TableCalls tables, RegionCalls regions, SnapshotCalls snapshots) {
+  DeprecatedCalls(SchemaCalls tables, RegionCalls regions, SnapshotCalls snapshots) {
     this.tables = tables;
     this.regions = regions;
     this.snapshots = snapshots;

@@ -11,9 +11,9 @@ import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.RowChange;
 import io.refloat.client.Scan;
+import io.refloat.hbase.HBaseApiCluster;
 import io.refloat.hbase.RefloatAsyncConnection;
 import io.refloat.hbase.RefloatConnection;
-import io.refloat.hbase.SharedCluster;
 import io.refloat.hbase.call.ClusterLink;
 import java.io.IOException;
 import java.lang.reflect.Method;
@@ -57,8 +57,8 @@ import org.junit.jupiter.api.Test;
 class AdminTest {
   private static final byte[] F = toBytes("f");
 
-  private final RefloatClient direct = SharedCluster.connectNatively();
-  private final Connection connection = new RefloatConnection(SharedCluster.settings());
+  private final RefloatClient direct = HBaseApiCluster.shared().connectNatively();
+  private final Connection connection = new RefloatConnection(HBaseApiCluster.shared().settings());
   private final Admin admin = connection.getAdmin();
 
   AdminTest() throws IOException {}
@@ -76,7 +76,7 @@ class AdminTest {
             .flatMap(it -> Arrays.stream(it.getMethods()))
             .map(AdminTest::signatureOf)
             .collect(Collectors.toSet());
-    try (var link = new ClusterLink(SharedCluster.settings())) {
+    try (var link = new ClusterLink(HBaseApiCluster.shared().settings())) {
       assertThat(
               Admins.callsOn(link).stream()
                   .flatMap(it -> Admins.methodsOf(it.getClass()).stream())
@@ -257,7 +257,7 @@ class AdminTest {
                     })
                 .toList());
     admin.flush(table);
-    Configuration settings = SharedCluster.settings();
+    Configuration settings = HBaseApiCluster.shared().settings();
     settings.set("refloat.split.bytes", "1m");
 
     try (var reader = new RefloatConnection(settings)) {
@@ -274,7 +274,7 @@ class AdminTest {
 
   @Test
   void theAsynchronousAdminMakesTheSameCallsAndFailsItsFutures() throws Exception {
-    try (var later = new RefloatAsyncConnection(SharedCluster.settings())) {
+    try (var later = new RefloatAsyncConnection(HBaseApiCluster.shared().settings())) {
       AsyncAdmin async = later.getAdmin();
       TableName table = TableName.valueOf("later");
 

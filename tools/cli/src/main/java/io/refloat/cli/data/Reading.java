@@ -91,8 +91,8 @@ final class Reading {
 
   /**
    * Off by default. It gains rows that are too large for one reply; its speed was not measured. It
-   * is off because later pieces may be read at a later instant, so that half of a change can show. Turn
-   * it on only for a row that is refused as too large. See journal/decisions/wide-rows.md.
+   * is off because later pieces may be read at a later instant, so that half of a change can show.
+   * Turn it on only for a row that is refused as too large. See journal/decisions/wide-rows.md.
    */
   @Option(
       names = "--in-pieces",

@@ -26,11 +26,11 @@ import org.apache.hadoop.hbase.util.Bytes;
 import org.jspecify.annotations.Nullable;
 
 /** Creating, changing, listing and deleting tables. See {@link Admins} for how these are called. */
-final class TableCalls {
+final class SchemaCalls {
   private final Cluster cluster;
   private final NamespaceCalls namespaces;
 
-  TableCalls(Cluster cluster, NamespaceCalls namespaces) {
+  SchemaCalls(Cluster cluster, NamespaceCalls namespaces) {
     this.cluster = cluster;
     this.namespaces = namespaces;
   }
@@ -70,7 +70,7 @@ final class TableCalls {
     cluster.run(
         table.getTableName(),
         name ->
-            OperationRequest.createTable(name, families, splitKeys, Granularity.MILLIS)
+            OperationRequest.createTable(name, families, splitKeys, Granularity.ANY_MILLIS)
                 .withReadOnly(table.isReadOnly())
                 .withAttributes(Descriptors.attributesOf(table)));
   }

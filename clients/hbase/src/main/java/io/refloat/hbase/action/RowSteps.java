@@ -1,0 +1,69 @@
+package io.refloat.hbase.action;
+
+import io.refloat.hbase.call.Work;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import org.apache.hadoop.hbase.client.Delete;
+import org.apache.hadoop.hbase.client.Get;
+import org.apache.hadoop.hbase.client.Mutation;
+import org.apache.hadoop.hbase.client.Put;
+import org.apache.hadoop.hbase.client.Row;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A batch's actions on one row, in the steps that a region would take. It gathers puts and deletes,
+ * and applies them at one instant when another kind of write comes, or none. A get does not wait.
+ */
+final class RowSteps {
+  /** An action, and its place in the batch. */
+  record Placed(int index, Row action) {}
+
+  /** One action, or several puts and deletes. */
+  record Step(List<Placed> members) {
+    Work<?> work() {
+      return members.size() == 1
+          ? Actions.any(members.get(0).action())
+          : Actions.together(members.stream().map(it -> (Mutation) it.action()).toList());
+    }
+  }
+
+  private final Deque<Step> steps = new ArrayDeque<>(1);
+  private List<Placed> gathered = new ArrayList<>(1);
+
+  void add(int index, Row action) {
+    var placed = new Placed(index, action);
+    if (action instanceof Put || action instanceof Delete) {
+      gathered.add(placed);
+      return;
+    }
+    if (!(action instanceof Get)) {
+      endGathering();
+    }
+    steps.add(new Step(List.of(placed)));
+  }
+
+  /** Nothing may be added once this has been called. */
+  @Nullable Step next() {
+    endGathering();
+    return steps.poll();
+  }
+
+  /** Has the members of a step that was refused tried alone. Deletes go last, to hide the puts. */
+  void takeApart(Step refused) {
+    var members = new ArrayList<>(refused.members());
+    members.sort(Comparator.comparing(it -> it.action() instanceof Delete));
+    for (int i = members.size() - 1; i >= 0; i--) {
+      steps.addFirst(new Step(List.of(members.get(i))));
+    }
+  }
+
+  private void endGathering() {
+    if (!gathered.isEmpty()) {
+      steps.add(new Step(gathered));
+      gathered = new ArrayList<>(0);
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** What HBase calls actions, alone or in batches, with the answers that its API gives for each. */
+package io.refloat.hbase.action;

@@ -1,0 +1,105 @@
+package io.refloat.hbase.call;
+
+import com.google.protobuf.ByteString;
+import io.refloat.client.Cells;
+import io.refloat.client.Row;
+import io.refloat.client.RowChange;
+import io.refloat.client.Table;
+import io.refloat.client.WriteResult;
+import io.refloat.environment.Callbacks;
+import io.refloat.hbase.mapping.Failures;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One call in progress. Its steps run one at a time, and never on a network thread, so they need no
+ * locks and may run the application's filters. Only they may use it.
+ */
+public final class Call {
+  /** What follows an answer. */
+  public interface Step<T, R> {
+    R take(T answer) throws IOException;
+  }
+
+  private final Table rows;
+  private final Executor steps;
+  private final long deadlineNanos;
+  private @Nullable GatheredRequests gathered;
+
+  Call(Table rows, Executor steps, long deadlineNanos) {
+    this.rows = rows;
+    this.steps = steps;
+    this.deadlineNanos = deadlineNanos;
+  }
+
+  public CompletableFuture<Optional<Row>> get(ByteString row, Cells cells) {
+    return gathered == null ? rows.getAsync(row, cells) : gathered.get(row, cells);
+  }
+
+  public CompletableFuture<WriteResult> write(RowChange change) {
+    return gathered == null ? rows.writeAsync(change) : gathered.write(change);
+  }
+
+  /** The requests that {@code sender} makes travel in few calls to each server. */
+  public void sendTogether(Runnable sender) {
+    var requests = new GatheredRequests();
+    gathered = requests;
+    try {
+      sender.run();
+    } finally {
+      gathered = null;
+      requests.sendTo(rows);
+    }
+  }
+
+  public Duration timeLeft() {
+    return Duration.ofNanos(deadlineNanos - System.nanoTime());
+  }
+
+  /** Starts work as part of this call. What that throws is the result's failure. */
+  public <T> CompletableFuture<T> start(Work<T> work) {
+    try {
+      return work.start(this);
+    } catch (IOException | RuntimeException | Error e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  public <T, R> CompletableFuture<R> then(CompletableFuture<T> answer, Step<T, R> step) {
+    return answer.thenApplyAsync(value -> take(step, value), steps);
+  }
+
+  public <T, R> CompletableFuture<R> thenStart(
+      CompletableFuture<T> answer, Step<T, CompletableFuture<R>> step) {
+    return answer.thenComposeAsync(value -> take(step, value), steps);
+  }
+
+  /** Should {@code answer} fail, the step is given the bare failure. */
+  public <T> CompletableFuture<T> orElse(
+      CompletableFuture<T> answer, Step<Throwable, CompletableFuture<T>> step) {
+    return answer.exceptionallyComposeAsync(failure -> take(step, Failures.unwrap(failure)), steps);
+  }
+
+  /** The last step of a chain, which is given the value or the bare failure, and must not throw. */
+  public <T> void whenDone(CompletableFuture<T> answer, BiConsumer<T, @Nullable Throwable> step) {
+    Callbacks.whenDone(
+        answer,
+        (value, failure) ->
+            steps.execute(
+                () -> step.accept(value, failure == null ? null : Failures.unwrap(failure))));
+  }
+
+  private static <T, R> R take(Step<T, R> step, T answer) {
+    try {
+      return step.take(answer);
+    } catch (IOException e) {
+      throw new CompletionException(e);
+    }
+  }
+}

@@ -1,0 +1,124 @@
+package io.refloat.hbase.write;
+
+import io.refloat.client.Cells;
+import io.refloat.client.ColumnTest;
+import io.refloat.client.MissingFamilyException;
+import io.refloat.client.Row;
+import io.refloat.client.ValueTooLargeException;
+import io.refloat.client.WriteResult;
+import io.refloat.hbase.call.Call;
+import java.io.IOException;
+import java.net.SocketTimeoutException;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.apache.hadoop.hbase.Cell;
+import org.apache.hadoop.hbase.client.CheckAndMutate;
+import org.apache.hadoop.hbase.client.Mutation;
+import org.apache.hadoop.hbase.client.RowMutations;
+import org.jspecify.annotations.Nullable;
+
+/** Applies mutations to one row, all at once, if a check is met. */
+public final class RowWrite {
+  /**
+   * What a write did.
+   *
+   * @param cells those that its increments and appends return
+   */
+  public record Written(boolean isApplied, List<Cell> cells) {
+    static final Written NOT = new Written(false, List.of());
+  }
+
+  private static final Cells ALL_VERSIONS = Cells.NEWEST.inMillis().versions(Integer.MAX_VALUE);
+
+  private final RowEdit edit;
+  private final @Nullable RowCheck check;
+
+  public RowWrite(byte[] row, List<? extends Mutation> mutations) throws IOException {
+    edit = new RowEdit(row, mutations);
+    check = null;
+  }
+
+  public RowWrite(CheckAndMutate request) throws IOException {
+    check = new RowCheck(request);
+    edit =
+        new RowEdit(
+            request.getRow(),
+            request.getAction() instanceof RowMutations several
+                ? several.getMutations()
+                : List.of((Mutation) request.getAction()));
+  }
+
+  public CompletableFuture<Written> start(Call call) throws IOException {
+    if (check == null && edit.isEmpty()) {
+      return CompletableFuture.completedFuture(new Written(true, List.of()));
+    }
+    Optional<ColumnTest> test = check == null ? Optional.empty() : check.asTest();
+    if (!edit.needsNoRead() || (check != null && test.isEmpty())) {
+      return afterReading(call);
+    }
+    PlannedChange planned = PlannedChange.byServers(edit);
+    test.ifPresent(it -> planned.change().onlyIf(it).notBeforeTestedCell());
+    CompletableFuture<Written> written =
+        call.write(planned.change()).thenApply(outcome -> writtenBy(planned, outcome));
+    if (check == null && edit.deltas().isEmpty()) {
+      return written;
+    }
+    return call.orElse(
+        written,
+        failure ->
+            mayGoBetterAfterReading(failure)
+                ? afterReading(call)
+                : CompletableFuture.failedFuture(failure));
+  }
+
+  /** Servers return only small values. And HBase looks at the families only if the check is met. */
+  private boolean mayGoBetterAfterReading(Throwable refusal) {
+    return refusal instanceof ValueTooLargeException
+        || (check != null && refusal instanceof MissingFamilyException);
+  }
+
+  /** Writes on the condition that what it read is unchanged, and begins again if it is not. */
+  private CompletableFuture<Written> afterReading(Call call) throws IOException {
+    if (call.timeLeft().isNegative()) {
+      throw new SocketTimeoutException("others kept changing the row, and nothing was written");
+    }
+    Cells needed = cellsNeeded();
+    return call.thenStart(
+        call.get(edit.row(), needed.tellPicked()), read -> writeOn(read, needed, call));
+  }
+
+  private CompletableFuture<Written> writeOn(Optional<Row> read, Cells needed, Call call)
+      throws IOException {
+    OptionalLong checked = check == null ? OptionalLong.of(0) : check.makeOn(read);
+    if (checked.isEmpty()) {
+      return CompletableFuture.completedFuture(Written.NOT);
+    }
+    var stored = read.map(Row::cells).orElse(List.of());
+    PlannedChange planned = new StoredRow(edit, stored).plan(checked.getAsLong());
+    return call.thenStart(
+        call.write(planned.change().onlyIfUnchanged(needed, stored)),
+        outcome ->
+            outcome.applied()
+                ? CompletableFuture.completedFuture(writtenBy(planned, outcome))
+                : afterReading(call));
+  }
+
+  private Cells cellsNeeded() throws IOException {
+    Set<QualifiedColumn> columns = edit.columnsThatMatter();
+    if (check != null && columns.isEmpty()) {
+      return check.cells();
+    }
+    Cells cells = ALL_VERSIONS;
+    for (QualifiedColumn column : columns) {
+      cells = cells.column(column.family(), column.qualifier());
+    }
+    return check == null ? cells : check.column(cells).orElse(ALL_VERSIONS);
+  }
+
+  private Written writtenBy(PlannedChange planned, WriteResult outcome) {
+    return outcome.applied() ? new Written(true, planned.cellsOf(outcome, edit)) : Written.NOT;
+  }
+}

@@ -1,0 +1,112 @@
+package io.refloat.hbase;
+
+import static io.refloat.hbase.HBaseApiCluster.F;
+import static io.refloat.hbase.HBaseApiCluster.G;
+import static io.refloat.hbase.HBaseApiCluster.Q;
+import static io.refloat.hbase.HBaseApiCluster.key;
+import static org.apache.hadoop.hbase.util.Bytes.toBytes;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.apache.hadoop.hbase.client.AsyncBufferedMutator;
+import org.apache.hadoop.hbase.client.BufferedMutator;
+import org.apache.hadoop.hbase.client.BufferedMutatorParams;
+import org.apache.hadoop.hbase.client.Get;
+import org.apache.hadoop.hbase.client.Increment;
+import org.apache.hadoop.hbase.client.Put;
+import org.apache.hadoop.hbase.client.Result;
+import org.apache.hadoop.hbase.client.RetriesExhaustedWithDetailsException;
+import org.apache.hadoop.hbase.client.Row;
+import org.apache.hadoop.hbase.client.Table;
+import org.apache.hadoop.hbase.regionserver.NoSuchColumnFamilyException;
+import org.apache.hadoop.hbase.util.Bytes;
+import org.junit.jupiter.api.Test;
+
+class BufferedMutatorTest {
+  private final HBaseApiCluster cluster = HBaseApiCluster.shared();
+  private final Table table = cluster.newTable(1);
+  private final BufferedMutatorParams params = new BufferedMutatorParams(table.getName());
+  private final Put good = new Put(key(1)).addColumn(F, Q, Q);
+  private final Put bad = new Put(key(1)).addColumn(toBytes("missing"), Q, Q);
+
+  @Test
+  void nothingIsSentBeforeAFlushAndNothingIsTakenAfterClose() throws IOException {
+    BufferedMutator mutator = cluster.connection.getBufferedMutator(params);
+    mutator.mutate(good);
+    assertThat(table.exists(new Get(key(1)))).isFalse();
+
+    mutator.close();
+
+    assertThat(table.exists(new Get(key(1)))).isTrue();
+    assertThatThrownBy(() -> mutator.mutate(good)).hasMessageContaining("closed");
+  }
+
+  @Test
+  void aRowsMutationsKeepTheirOrderOverManyBuffers() throws IOException {
+    try (BufferedMutator mutator =
+        cluster.connection.getBufferedMutator(params.writeBufferSize(20_000))) {
+      for (int i = 0; i < 2_000; i++) {
+        mutator.mutate(new Put(key(i % 50)).addColumn(F, Q, toBytes(i)));
+        mutator.mutate(new Increment(key(i % 50)).addColumn(G, Q, 1));
+      }
+    }
+
+    for (int i = 0; i < 50; i++) {
+      Result row = table.get(new Get(key(i)));
+      assertThat(Bytes.toInt(row.getValue(F, Q))).isEqualTo(1_950 + i);
+      assertThat(Bytes.toLong(row.getValue(G, Q))).isEqualTo(40);
+    }
+  }
+
+  @Test
+  void aPeriodSendsWhatIsWaitingAndWhatComesLater() throws IOException {
+    try (BufferedMutator mutator = cluster.connection.getBufferedMutator(params)) {
+      mutator.mutate(good);
+      mutator.setWriteBufferPeriodicFlush(20);
+      await().atMost(1, TimeUnit.MINUTES).until(() -> table.exists(new Get(key(1))));
+
+      mutator.mutate(new Put(key(2)).addColumn(F, Q, Q));
+
+      await().atMost(1, TimeUnit.MINUTES).until(() -> table.exists(new Get(key(2))));
+    }
+  }
+
+  @Test
+  void aFailureIsThrownOnceUnlessAListenerTakesIt() throws IOException {
+    try (BufferedMutator mutator = cluster.connection.getBufferedMutator(params)) {
+      mutator.mutate(List.of(bad, good));
+      assertThatThrownBy(mutator::flush).isInstanceOf(RetriesExhaustedWithDetailsException.class);
+    }
+    var heard = new ArrayList<Row>();
+    try (BufferedMutator mutator =
+        cluster.connection.getBufferedMutator(
+            params.listener((failure, from) -> heard.add(failure.getRow(0))))) {
+      mutator.mutate(bad);
+    }
+
+    assertThat(heard).containsExactly(bad);
+    assertThat(table.exists(new Get(key(1)))).isTrue();
+  }
+
+  @Test
+  void theAsynchronousOneAnswersEachMutation() throws Exception {
+    AsyncBufferedMutator mutator =
+        cluster.async.getBufferedMutatorBuilder(table.getName()).setMaxMutations(2).build();
+
+    List<CompletableFuture<Void>> answers =
+        mutator.mutate(List.of(bad, good, new Put(key(2)).addColumn(F, Q, Q)));
+
+    assertThatThrownBy(answers.get(0)::get).hasCauseInstanceOf(NoSuchColumnFamilyException.class);
+    answers.get(1).get();
+    assertThat(answers.get(2)).isNotDone();
+    mutator.close();
+    answers.get(2).get();
+    assertThat(table.exists(List.of(new Get(key(1)), new Get(key(2))))).containsExactly(true, true);
+  }
+}

@@ -1,0 +1,79 @@
+# HBase's API, on our own client
+
+## The problem
+
+Our users come from HBase, and their only way in was Google's adapter and the gateway. A differential test made 9,000 odd but valid requests of HBase 2.6.4 and of that pair.
+534 answers differed, and 4,453 requests were refused. The adapter rewrites HBase's filters as Bigtable's, which mean something else, and the gateway cannot tell what was meant.
+It also lost our exactly-once retries, and over half of the speed.
+
+## Options
+
+A prototype of each was built before this module. Its rates are medians of three runs of 3 s, with the cluster and the client on four cores of a busy machine.
+
+| | native client | our own `Connection` | HBase's wire protocol before it | the adapter and the gateway |
+|---|---|---|---|---|
+| different, of 9,000 | | 0 | 0 | 534 |
+| refused | | 100 | 100 | 4,453 |
+| gets a second | 6,400 | 7,500 | 3,100 | 1,700 |
+| puts | 3,100 | 3,100 | 2,100 | 1,500 |
+| rows in full scans | 884,000 | 842,000 | 736,000 | 406,000 |
+
+We chose our own `Connection`. The wire protocol cannot be exactly-once, since HBase's client sends no nonce with a put or a delete, and custom filters would have to be installed on it.
+It alone would serve Java 8 and other languages, and can be put before this code later.
+
+## The promise
+
+Some of HBase's answers depend on when it last compacted: a delete hides later puts, and versions past the limit come back. Without compactions between its writes, HBase differed from the prototype in 768 of 9,000.
+So we promise the answers of an HBase that has one region and has just compacted. That can be tested exactly, and a program that is right on HBase must cope with it.
+
+## Filters are run, not translated
+
+A filter has state, so the order of the calls that it gets is its meaning. `FilterWalk` and `FamilyCursor` make a region's calls on a copy of the caller's object. Three things in that order surprise:
+
+- Each family has its own cursor. "Next row", a seek and the end of the scan apply to one family.
+- A forward scan shows the filter the cells of a row whose key it has rejected. A reversed one does not.
+- Families that the filter calls inessential are shown last, and only for rows that it accepts.
+
+`Narrowing` has servers leave out what cannot matter, and the filter still runs on the rest. Four of the prototype's six wrong answers came from such shortcuts, so each rule holds only in a list of known classes.
+A `PageFilter`, for one, counts the rows that a later `SingleColumnValueFilter` rejects, so servers may test only the values that come before it.
+
+A scan is a series of native scans whose limits grow eightfold, since programs open a scan with no end and take a few rows. The prototype sought once 32 rows in a row had been passed over, and threw its page away.
+Here a seek happens only at a page's end, and only if the later half of that page gave nothing. That needs no setting, and dense hops leave the pages large.
+
+## One core for both APIs
+
+Each request is written once, as a chain of futures (`Work`). There were three ways to block on one:
+
+| way | why not |
+|---|---|
+| Wait for the client's callback threads | One more thread wakes for each call, and the client could no longer lend its event loop to a lone caller |
+| Run the steps on the network's threads | A slow filter would hold up every request of the process |
+| **Run them on the waiting thread** (`WaitingThread`) | Chosen. A batch's rows still go side by side, and its state needs no lock |
+
+The prototype had a pool of 32 threads for rows that needed a read, and a thread for each asynchronous call. Neither is left.
+
+## Writes
+
+Every write is one of our changes, so its retries are exactly-once. The prototype had to read and rewrite a column to delete some versions. The store now has deletes by time, appends and comparisons,
+so a read comes first only for a check by a filter, an increment or append with its own range or timestamp, two writes to one column at one instant, and an append whose answer is too large for a shard to remember.
+That write depends on what was read being unchanged, and begins again otherwise.
+
+HBase applies a row's mutations at one instant, where timestamps decide and not their order. Our changes go in order, so deletes are sent last.
+A delete of "the newest version" of a column that has none becomes, in HBase, a marker at the present time, which hides a put beside it. That case needs the read too.
+
+Stamping such writes by the client's clock would have been simpler. But a clock that is five seconds ahead would then hide the next five seconds' puts, so servers stamp them, unless the column already reaches into the future.
+
+## Timeouts
+
+The native client has one timeout for all requests. A client for each table's timeout was the exact way, but programs that pass on what is left of a deadline would make one for every call.
+So a shorter timeout is timed here, and abandons its writes. A longer one uses a second client that never gives up.
+
+## Wide rows
+
+Pieces are passed on as they come, unless the table's families were created in another order than that of their names, or the filter defers one. Then the row is held, up to HBase's own limit of 1 GB.
+Reading such a row family by family would have bounded memory, but given each family its own instant.
+
+## The build
+
+HBase's plain client needs protobuf 2.5 and ours 4, so they cannot share a class path. The module compiles against HBase's shaded client, and its jar then moves our libraries aside.
+No method that we implement has a protobuf type in its descriptor, so the jar fits both of HBase's clients.
