@@ -35,7 +35,7 @@ final class ReplyWire {
               ? Outcome.getDefaultInstance()
               : Outcome.newBuilder()
                   .addAllCounters(counters)
-                  .addAllValues(values.stream().map(it -> unsafeWrap(it.array())).toList())
+                  .addAllValues(values.stream().map(it -> unsafeWrap(it.duplicate())).toList())
                   .build();
       case ConditionNotMet() -> Outcome.newBuilder().setConditionNotMet(true).build();
       case NotACounter() ->

@@ -33,7 +33,8 @@ public final class OutcomeFormat {
         if (!values.isEmpty()) {
           out.writeVarLong(WITH_VALUES);
           out.writeVarLong(values.size());
-          values.forEach(it -> out.writeSized(it.array(), 0, it.remaining()));
+          values.forEach(
+              it -> out.writeSized(it.array(), it.arrayOffset(), it.arrayOffset() + it.limit()));
         }
         out.writeVarLong((long) APPLIED + counters.size());
         for (int i = 0; i < counters.size(); i++) {

@@ -106,7 +106,8 @@ final class VersionChanges {
   DrawnTest test() {
     Column column = column();
     ByteString value = value();
-    Comparison comparison = Comparison.values()[random.nextInt(Comparison.values().length)];
+    Comparison comparison =
+        List.of(Comparison.values()).get(random.nextInt(Comparison.values().length));
     long first = random.nextBoolean() ? 0 : timestamp();
     long last = random.nextBoolean() ? Long.MAX_VALUE : Math.max(first, timestamp());
     boolean orMissing = random.nextBoolean();
