@@ -8,11 +8,14 @@ import io.refloat.shard.fixture.TestCluster;
 import io.refloat.shard.model.Change;
 import io.refloat.shard.model.ChangeId;
 import io.refloat.shard.model.Column;
+import io.refloat.shard.model.ColumnTest;
+import io.refloat.shard.model.ColumnTest.Comparison;
 import io.refloat.shard.model.KeyRange;
 import io.refloat.shard.model.KeySelection;
 import io.refloat.shard.model.Mutation;
 import io.refloat.shard.model.ScanSpec;
 import io.refloat.shard.model.Selection;
+import io.refloat.shard.model.TimeRange;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -69,6 +72,14 @@ class ReadBenchmark {
       time(rows + ": scan, a cell", CELLS, () -> scan(warm, Selection.NEWEST));
       time(rows + ": scan in reverse, a cell", CELLS, () -> scanInReverse(warm));
       time(rows + ": scan of the last twelfth, a stored cell", CELLS, () -> scan(warm, last));
+      time(
+          rows + ": scan in which no row passes a test, a stored cell",
+          CELLS,
+          () -> scan(warm, passing(rows, Comparison.EQUAL)));
+      time(
+          rows + ": scan in which all pass, a cell",
+          CELLS,
+          () -> scan(warm, passing(rows, Comparison.NOT_EQUAL)));
       time(rows + ": get", gets, () -> get(warm, gets, count, Selection.NEWEST));
       time(rows + ": get of a column", 100_000, () -> get(warm, 100_000, count, one));
       cluster.replaceCache(files.files().getFirst().bytes() / 20);
@@ -83,6 +94,13 @@ class ReadBenchmark {
             shard.changes().forEach(it -> cluster.storage().delete(it.added().getFirst().path()));
           });
     }
+  }
+
+  private static Selection passing(Rows rows, Comparison comparison) {
+    return Selection.NEWEST.inRowsPassing(
+        List.of(
+            new ColumnTest(
+                columnAt(rows.columns / 2), comparison, bytes("none"), TimeRange.ALL, false)));
   }
 
   private ShardRecord fill(TestCluster cluster, Rows rows) throws InterruptedException {

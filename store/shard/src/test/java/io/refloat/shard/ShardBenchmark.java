@@ -10,6 +10,7 @@ import io.refloat.shard.fixture.DeadEpoch;
 import io.refloat.shard.fixture.HostedShard;
 import io.refloat.shard.fixture.ShardRecord;
 import io.refloat.shard.fixture.TestCluster;
+import io.refloat.shard.fixture.Words;
 import io.refloat.shard.memtable.LiveMemtable;
 import io.refloat.shard.model.Change;
 import io.refloat.shard.model.ChangeId;
@@ -125,6 +126,25 @@ class ShardBenchmark {
     }
     System.out.printf(
         "get over 100,000 dead versions: %d us%n", (System.nanoTime() - start) / 1000 / 1000);
+  }
+
+  @Test
+  void aRowThatIsPutAndDeletedThroughNowOverAndOver() {
+    for (boolean hasFuture : List.of(false, true, false, true)) {
+      HostedShard shard = new TestCluster().openEmpty();
+      shard.write("other", Words.putAt("g:q", "v", hasFuture ? Long.MAX_VALUE : 0));
+      for (int i = 0; i < 10_000; i++) {
+        shard.write("lock", put("g:holder", "someone"));
+        shard.write("lock", new Mutation.DeleteTimes(null, null, null));
+      }
+      long start = System.nanoTime();
+      for (int i = 0; i < 1000; i++) {
+        shard.read("lock");
+      }
+      System.out.printf(
+          "get over 10,000 deletes, with a future cell %s: %d us%n",
+          hasFuture, (System.nanoTime() - start) / 1000 / 1000);
+    }
   }
 
   /** A shard whose edits are durable at once, and kept nowhere else. */

@@ -191,7 +191,7 @@ public final class ReadHandler {
   }
 
   private static int partsOf(SelectionOrBuilder selection) {
-    return selection.getFamiliesCount() + selection.getColumnsCount();
+    return selection.getFamiliesCount() + selection.getColumnsCount() + selection.getTestsCount();
   }
 
   private abstract class ConfirmedReads<A, R> implements RowOperations<A, R> {

@@ -29,6 +29,10 @@ class UnknownFieldsTest {
         mutations { put { family: "f" } }
         mutations { increment { family: "f" } }
         mutations { delete_column { family: "f" } }
+        mutations { delete_times { range {} } }
+        mutations { delete_newest { family: "f" } }
+        mutations { append { column { family: "f" } } }
+        mutations { read_value { family: "f" } }
         """;
     assertRefusedWhereverItIs(
         TextFormat.parse(change, Change.class),
@@ -42,7 +46,8 @@ class UnknownFieldsTest {
     String scan =
         """
         range { start: 'a' }
-        selection { columns { family: 'f' } qualifier_pattern {} value_pattern {} }
+        selection { columns { family: 'f' } qualifier_pattern {} value_pattern {}
+                    tests { column { family: 'f' } comparison: LESS times {} } }
         keys { ranges {} masks {} pattern {} }
         after { epoch: 1 }
         """;

@@ -113,7 +113,8 @@ final class ToyTable {
       }
       case DELETE_COLUMN -> cells.removeIf(in(mutation.getDeleteColumn()));
       case DELETE_FAMILY -> cells.removeIf(it -> it.getFamily().equals(mutation.getDeleteFamily()));
-      case PUT_NEWEST, READ_TIMESTAMP -> throw new AssertionError("no load sends " + mutation);
+      case PUT_NEWEST, READ_TIMESTAMP, DELETE_TIMES, DELETE_NEWEST, APPEND, READ_VALUE ->
+          throw new AssertionError("no load sends " + mutation);
       case DELETE_ROW, KIND_NOT_SET -> cells.clear();
     }
   }
