@@ -7,7 +7,7 @@ import io.refloat.shard.expiry.Expiry;
 import io.refloat.shard.expiry.Horizons;
 import io.refloat.shard.file.SortedFile;
 import io.refloat.shard.model.Epoch;
-import io.refloat.shard.model.Page;
+import io.refloat.shard.model.ResultPage;
 import io.refloat.shard.model.RowPosition;
 import io.refloat.shard.model.ScanSpec;
 import io.refloat.shard.model.Selection;
@@ -71,7 +71,7 @@ final class ScanInstant {
    * Keeps the view of a first piece, until the last has been read. A reader of separate pieces may
    * take any that cuts a column as the first of that column.
    */
-  void keepForTheRest(ReadPath.View view, Page page) {
+  void keepForTheRest(ReadPath.View view, ResultPage page) {
     if (page.cut() != null && (isFirst || (firstPiece == null && page.cut().isWithinColumn()))) {
       contents.keep(view, page.cut().micros(), expiry().ahead());
     } else if (readsKept && page.cut() == null) {

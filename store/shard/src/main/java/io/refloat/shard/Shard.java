@@ -16,7 +16,7 @@ import io.refloat.shard.model.InvalidRequestException;
 import io.refloat.shard.model.KeyRange;
 import io.refloat.shard.model.LoadTimestamp;
 import io.refloat.shard.model.Outcome;
-import io.refloat.shard.model.Page;
+import io.refloat.shard.model.ResultPage;
 import io.refloat.shard.model.ResultRow;
 import io.refloat.shard.model.ScanSpec;
 import io.refloat.shard.model.Selection;
@@ -159,38 +159,39 @@ public final class Shard {
   }
 
   /** One page of rows. A bad request is an {@code InvalidRequestException}. */
-  public Page scan(ScanSpec scan, ReadScope scope) {
+  public ResultPage scan(ScanSpec scan, ReadScope scope) {
     if (!scan.beginsIn(range)) {
       throw new InvalidRequestException("the scan starts outside the shard");
     }
     return barrier.read(scope, point -> scanAt(point, scan, scope));
   }
 
-  private Page scanAt(ReadPoint point, ScanSpec scan, ReadScope scope) {
+  private ResultPage scanAt(ReadPoint point, ScanSpec scan, ReadScope scope) {
     var instant = new ScanInstant(epoch, contents, point, scan);
     long work = context.settings().pageWork();
-    Page page =
+    ResultPage page =
         contents.read(
             instant::choose,
             ReadStart.ofScan(scan, host.schema()),
             scope,
             (view, cursors) -> {
               ReadPlan plan = instant.plan(horizons).cuttingColumns(scan.cutsColumns());
-              Page read = Reads.page(cursors, instant.chosen(), range, scan, plan, work, scope);
+              ResultPage read =
+                  Reads.page(cursors, instant.chosen(), range, scan, plan, work, scope);
               instant.keepForTheRest(view, read);
               return read;
             });
     // The time of a first piece may be one that this server's will not reach for long.
     if (instant.isSpoiled(contents.current().files(), host.agreed().micros())
         || (instant.followsFirstPiece() && !horizons.tryToCover(instant.expiry()))) {
-      return Page.ROW_CHANGED;
+      return ResultPage.ROW_CHANGED;
     }
     cover(instant.expiry(), scope);
     return page;
   }
 
   /** The same for a caller that has no deadline. */
-  public Page scan(ScanSpec scan) {
+  public ResultPage scan(ScanSpec scan) {
     return unhurried(scope -> scan(scan, scope));
   }
 

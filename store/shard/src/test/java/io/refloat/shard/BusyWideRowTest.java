@@ -17,8 +17,8 @@ import io.refloat.shard.model.Change;
 import io.refloat.shard.model.Condition;
 import io.refloat.shard.model.KeyRange;
 import io.refloat.shard.model.Outcome;
-import io.refloat.shard.model.Page;
 import io.refloat.shard.model.ResultCell;
+import io.refloat.shard.model.ResultPage;
 import io.refloat.shard.model.RowPosition;
 import io.refloat.shard.model.ScanSpec;
 import io.refloat.shard.model.Selection;
@@ -116,7 +116,7 @@ class BusyWideRowTest {
     do {
       try (MemoryMeter meter = meter(PATIENT)) {
         var scan = new ScanSpec(range, Selection.NEWEST, after, 1, 1 << 20, true);
-        Page page = shard.shard().scan(scan, ReadScope.waiting(meter));
+        ResultPage page = shard.shard().scan(scan, ReadScope.waiting(meter));
         if (page.rowChanged()) {
           return;
         }

@@ -10,7 +10,7 @@ import io.refloat.shard.fixture.HostedShard;
 import io.refloat.shard.fixture.TestCluster;
 import io.refloat.shard.model.KeyRange;
 import io.refloat.shard.model.Outcome;
-import io.refloat.shard.model.Page;
+import io.refloat.shard.model.ResultPage;
 import io.refloat.shard.model.ResultRow;
 import io.refloat.shard.model.ScanSpec;
 import io.refloat.shard.model.Selection;
@@ -98,7 +98,7 @@ class ConcurrencyTest {
 
   private void scan() {
     long before = IntStream.range(0, ROWS).mapToLong(acknowledged::get).sum();
-    Page page =
+    ResultPage page =
         shard.shard().scan(new ScanSpec(KeyRange.ALL, Selection.NEWEST, null, 100, 1 << 20));
     assertThat(page.rows().stream().mapToLong(ConcurrencyTest::count).sum())
         .isGreaterThanOrEqualTo(before);

@@ -17,7 +17,7 @@ import io.refloat.shard.fixture.Words;
 import io.refloat.shard.model.FamilySpec;
 import io.refloat.shard.model.KeyRange;
 import io.refloat.shard.model.Mutation;
-import io.refloat.shard.model.Page;
+import io.refloat.shard.model.ResultPage;
 import io.refloat.shard.model.RowPosition;
 import io.refloat.shard.model.ScanSpec;
 import io.refloat.shard.model.Selection;
@@ -96,11 +96,11 @@ class CutRowTest {
 
     shard.write("row", put("g:2", "new"));
     shard.seal();
-    Page second = piece(after);
+    ResultPage second = piece(after);
     shard.write("row", new Mutation.DeleteRow());
     shard.flush();
     assertThat(cluster.heldTables().measure(Long.MAX_VALUE)).isPositive();
-    Page third = piece(second.cut());
+    ResultPage third = piece(second.cut());
 
     assertThat(second.rows()).flatMap(Words::show).containsExactly("g:2=old");
     assertThat(third.rows()).flatMap(Words::show).containsExactly("g:3=old");
@@ -144,10 +144,10 @@ class CutRowTest {
       throws InterruptedException {
     cluster.alter(new FamilySpec(1, "f", 1, 1_000_000), TestCluster.G);
     shard.write("row", put("f:1", "brief"), put("f:2", "brief"), put("g:1", "x"), put("g:2", "x"));
-    Page first = piece(null);
+    ResultPage first = piece(null);
     cluster.moveClock(2_000_000);
     shard.flush();
-    Page ofALaterReader = piece(null);
+    ResultPage ofALaterReader = piece(null);
 
     assertThat(first.rows()).flatMap(Words::show).containsExactly("f:1=brief");
     assertThat(piece(first.cut()).rows()).flatMap(Words::show).containsExactly("f:2=brief");
@@ -194,7 +194,7 @@ class CutRowTest {
     RowPosition after = null;
     do {
       var range = new KeyRange(bytes("row"), bytes("row\0"));
-      Page page = shard.shard().scan(new ScanSpec(range, selection, after, 10, 1, true));
+      ResultPage page = shard.shard().scan(new ScanSpec(range, selection, after, 10, 1, true));
       pieces.add(String.join(" ", show(page.rows().getFirst())));
       after = page.cut();
     } while (after != null);
@@ -214,7 +214,7 @@ class CutRowTest {
       }
       List<String> expected = shard.read("row");
       List<String> found = new ArrayList<>();
-      Page page = piece(null);
+      ResultPage page = piece(null);
       page.rows().forEach(row -> found.addAll(show(row)));
       while (page.cut() != null) {
         disturb(random);
@@ -252,11 +252,11 @@ class CutRowTest {
     }
   }
 
-  private Page piece(@Nullable RowPosition after) {
+  private ResultPage piece(@Nullable RowPosition after) {
     return piece(EVERYTHING, after);
   }
 
-  private Page piece(Selection selection, @Nullable RowPosition after) {
+  private ResultPage piece(Selection selection, @Nullable RowPosition after) {
     var range = new KeyRange(bytes("row"), bytes("row\0"));
     return shard.shard().scan(new ScanSpec(range, selection, after, 10, 1));
   }

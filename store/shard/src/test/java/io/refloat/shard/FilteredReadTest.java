@@ -14,7 +14,7 @@ import io.refloat.shard.model.CellFilters;
 import io.refloat.shard.model.InvalidRequestException;
 import io.refloat.shard.model.KeyRange;
 import io.refloat.shard.model.KeySelection;
-import io.refloat.shard.model.Page;
+import io.refloat.shard.model.ResultPage;
 import io.refloat.shard.model.ResultRow;
 import io.refloat.shard.model.ScanSpec;
 import io.refloat.shard.model.Selection;
@@ -53,7 +53,7 @@ class FilteredReadTest {
     writeHosts();
 
     for (boolean reversed : List.of(false, true)) {
-      Page page = page(shard, keys, reversed);
+      ResultPage page = page(shard, keys, reversed);
       assertThat(page.rows()).hasSize(5);
       assertThat(page.resumeAt()).isNull();
     }
@@ -63,7 +63,7 @@ class FilteredReadTest {
   void aPatternThatCannotSeekEndsItsPageAfterSomeWork() throws InterruptedException {
     writeHosts();
 
-    Page page = page(shard, matching("nothing"), false);
+    ResultPage page = page(shard, matching("nothing"), false);
 
     assertThat(page.rows()).isEmpty();
     assertThat(page.resumeAt()).asString().isStrictlyBetween("0/1000", "0/3000");
@@ -143,7 +143,7 @@ class FilteredReadTest {
     return new ScanSpec(range, Selection.NEWEST, null, 100, 1 << 20, true, reversed, keys);
   }
 
-  private static Page page(HostedShard from, KeySelection keys, boolean reversed) {
+  private static ResultPage page(HostedShard from, KeySelection keys, boolean reversed) {
     return from.shard().scan(scan(KeyRange.ALL, keys, reversed));
   }
 

@@ -17,8 +17,8 @@ import io.refloat.shard.model.FormerLimits;
 import io.refloat.shard.model.KeyRange;
 import io.refloat.shard.model.KeySelection;
 import io.refloat.shard.model.Outcome;
-import io.refloat.shard.model.Page;
 import io.refloat.shard.model.ResultCell;
+import io.refloat.shard.model.ResultPage;
 import io.refloat.shard.model.ResultRow;
 import io.refloat.shard.model.RowPosition;
 import io.refloat.shard.model.ScanSpec;
@@ -401,7 +401,7 @@ class ModelTest {
                 false,
                 false,
                 keys);
-        Page page = shardOf(from).shard().scan(scan);
+        ResultPage page = shardOf(from).shard().scan(scan);
         assertThat(page.rows()).noneMatch(row -> row.cells().isEmpty());
         rows.addAll(page.rows());
         after = page.cut();
@@ -429,7 +429,7 @@ class ModelTest {
                 false,
                 true,
                 keys);
-        Page page =
+        ResultPage page =
             shards.stream()
                 .filter(it -> scan.beginsIn(it.range()))
                 .findAny()
@@ -456,7 +456,7 @@ class ModelTest {
         var scan =
             new ScanSpec(
                 new KeyRange(from, range.end()), selection, after, 1, 1, true, false, keys);
-        Page page = shardOf(from).shard().scan(scan);
+        ResultPage page = shardOf(from).shard().scan(scan);
         rows.addAll(page.rows());
         after = page.cut();
         from = page.resumeAt();

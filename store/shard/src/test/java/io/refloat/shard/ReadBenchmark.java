@@ -8,8 +8,8 @@ import io.refloat.shard.fixture.TestCluster;
 import io.refloat.shard.model.Change;
 import io.refloat.shard.model.ChangeId;
 import io.refloat.shard.model.Column;
-import io.refloat.shard.model.ColumnTest;
-import io.refloat.shard.model.ColumnTest.Comparison;
+import io.refloat.shard.model.ColumnPredicate;
+import io.refloat.shard.model.ColumnPredicate.Comparison;
 import io.refloat.shard.model.KeyRange;
 import io.refloat.shard.model.KeySelection;
 import io.refloat.shard.model.Mutation;
@@ -99,7 +99,7 @@ class ReadBenchmark {
   private static Selection passing(Rows rows, Comparison comparison) {
     return Selection.NEWEST.inRowsPassing(
         List.of(
-            new ColumnTest(
+            new ColumnPredicate(
                 columnAt(rows.columns / 2), comparison, bytes("none"), TimeRange.ALL, false)));
   }
 

@@ -18,7 +18,7 @@ import io.refloat.shard.model.CellFilters;
 import io.refloat.shard.model.FamilySpec;
 import io.refloat.shard.model.KeyRange;
 import io.refloat.shard.model.Mutation;
-import io.refloat.shard.model.Page;
+import io.refloat.shard.model.ResultPage;
 import io.refloat.shard.model.ResultRow;
 import io.refloat.shard.model.RowPosition;
 import io.refloat.shard.model.ScanSpec;
@@ -58,8 +58,8 @@ class ReadCostTest {
     }
   }
 
-  private static List<Page> pages(HostedShard shard, int maxBytes) {
-    List<Page> pages = new ArrayList<>();
+  private static List<ResultPage> pages(HostedShard shard, int maxBytes) {
+    List<ResultPage> pages = new ArrayList<>();
     RowPosition after = null;
     for (byte[] from = {}; from != null; from = pages.getLast().resumeAt()) {
       var range = new KeyRange(from, new byte[0]);
@@ -115,7 +115,7 @@ class ReadCostTest {
 
     for (Selection few :
         List.of(new Selection(List.of(), List.of(), 1, cluster.wallMicros(), 0, 0), only("g:a"))) {
-      Page page = cold.shard().scan(new ScanSpec(KeyRange.ALL, few, null, 10, 1 << 20));
+      ResultPage page = cold.shard().scan(new ScanSpec(KeyRange.ALL, few, null, 10, 1 << 20));
       assertThat(page.rows()).hasSize(1);
       assertThat(page.resumeAt()).isNull();
     }
@@ -155,7 +155,7 @@ class ReadCostTest {
     }
     shard.write("survivor", put("f:a", "v"));
 
-    List<Page> pages = pages(shard, 1 << 20);
+    List<ResultPage> pages = pages(shard, 1 << 20);
 
     assertThat(pages).hasSizeBetween(3, 4);
     assertThat(pages.getLast().rows()).hasSize(1);
@@ -224,7 +224,7 @@ class ReadCostTest {
     }
     assertThat(reads.getAndSet(0)).isLessThan(30);
 
-    Page page =
+    ResultPage page =
         cold.shard().scan(new ScanSpec(KeyRange.ALL, Selection.NEWEST, null, 50_000, 1 << 30));
     assertThat(page.rows()).hasSize(50_000);
     assertThat(reads).hasValueLessThan(30); // for some 400 blocks

@@ -19,7 +19,7 @@ import io.refloat.shard.fixture.ShardRecord;
 import io.refloat.shard.fixture.TestCluster;
 import io.refloat.shard.model.KeyRange;
 import io.refloat.shard.model.Outcome;
-import io.refloat.shard.model.Page;
+import io.refloat.shard.model.ResultPage;
 import io.refloat.shard.model.ResultRow;
 import io.refloat.shard.model.ScanSpec;
 import io.refloat.shard.model.Selection;
@@ -107,7 +107,7 @@ class ReadScopeTest {
 
     MemoryMeter meter = meter(budget(16 << 20));
 
-    Page page = reopenCold(0).shard().scan(scan, ReadScope.waiting(meter));
+    ResultPage page = reopenCold(0).shard().scan(scan, ReadScope.waiting(meter));
 
     assertThat(page.rows()).hasSize(1);
     assertThat(meter.reservedBytes()).isLessThan(6 << 20);
@@ -119,7 +119,7 @@ class ReadScopeTest {
     shard.write("s", put("f:a", "v"), put("f:b", "v".repeat(2 << 20)));
     ReadScope scope = ReadScope.waiting(meter(budget(16 << 20)));
 
-    Page page =
+    ResultPage page =
         shard.shard().scan(new ScanSpec(KeyRange.ALL, EVERYTHING, null, 10, 1 << 20), scope);
 
     assertThat(page.resumeAt()).isEqualTo(bytes("s"));
@@ -179,7 +179,7 @@ class ReadScopeTest {
     shard.write("s", put("f:a", "v".repeat(10 << 20)));
     var scan = new ScanSpec(shard.range(), Selection.NEWEST, null, 100, 1 << 20);
 
-    Page page = shard.shard().scan(scan, ReadScope.waiting(meter(budget(SMALL_BUDGET))));
+    ResultPage page = shard.shard().scan(scan, ReadScope.waiting(meter(budget(SMALL_BUDGET))));
 
     assertThat(page.rows()).hasSize(1);
     assertThat(page.resumeAt()).isEqualTo(bytes("s"));

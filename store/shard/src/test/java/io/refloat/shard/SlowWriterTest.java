@@ -19,8 +19,8 @@ import io.refloat.shard.model.FamilySpec;
 import io.refloat.shard.model.KeyRange;
 import io.refloat.shard.model.Mutation;
 import io.refloat.shard.model.Outcome;
-import io.refloat.shard.model.Page;
 import io.refloat.shard.model.ResultCell;
+import io.refloat.shard.model.ResultPage;
 import io.refloat.shard.model.ResultRow;
 import io.refloat.shard.model.RowPosition;
 import io.refloat.shard.model.ScanSpec;
@@ -109,14 +109,14 @@ class SlowWriterTest {
         putAt("f:3", "brief", oldest + 3 * SECOND));
     cluster.moveClock(2 * SECOND);
     assertThat(shard.read("row")).containsExactly("f:1=v", "f:3=brief");
-    Page first = piece(null);
+    ResultPage first = piece(null);
     cluster.moveClock(2 * SECOND);
     assertThat(shard.read("row")).containsExactly("f:1=v");
 
     assertThat(piece(first.cut()).rows()).flatMap(Words::show).containsExactly("f:3=brief");
   }
 
-  private Page piece(@Nullable RowPosition after) {
+  private ResultPage piece(@Nullable RowPosition after) {
     var range = new KeyRange(bytes("row"), bytes("row\0"));
     return shard.shard().scan(new ScanSpec(range, EVERYTHING, after, 10, 1));
   }

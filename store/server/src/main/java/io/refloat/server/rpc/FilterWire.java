@@ -15,7 +15,7 @@ import io.refloat.protocol.data.TimeRangeOrBuilder;
 import io.refloat.server.hosting.ControlWire;
 import io.refloat.shard.model.BytePattern;
 import io.refloat.shard.model.CellFilters;
-import io.refloat.shard.model.ColumnTest;
+import io.refloat.shard.model.ColumnPredicate;
 import io.refloat.shard.model.InvalidRequestException;
 import io.refloat.shard.model.KeyRange;
 import io.refloat.shard.model.KeySelection;
@@ -38,7 +38,7 @@ final class FilterWire {
         selection.getOmitValues());
   }
 
-  static List<ColumnTest> tests(SelectionOrBuilder selection) {
+  static List<ColumnPredicate> tests(SelectionOrBuilder selection) {
     if (selection.getTestsCount() > Limits.MAX_COLUMN_TESTS) {
       throw new InvalidRequestException("a read has at most " + Limits.MAX_COLUMN_TESTS + " tests");
     }
@@ -47,20 +47,20 @@ final class FilterWire {
         : selection.getTestsList().stream().map(FilterWire::test).toList();
   }
 
-  static ColumnTest test(ColumnTestOrBuilder test) {
+  static ColumnPredicate test(ColumnTestOrBuilder test) {
     requireKnown(test);
     if (test.getColumn().getFamily().isEmpty()) {
       throw new InvalidRequestException("a test needs a family");
     }
-    return new ColumnTest(
+    return new ColumnPredicate(
         RequestWire.column(test.getColumn()),
         switch (test.getComparison()) {
-          case LESS -> ColumnTest.Comparison.LESS;
-          case LESS_OR_EQUAL -> ColumnTest.Comparison.LESS_OR_EQUAL;
-          case EQUAL -> ColumnTest.Comparison.EQUAL;
-          case NOT_EQUAL -> ColumnTest.Comparison.NOT_EQUAL;
-          case GREATER_OR_EQUAL -> ColumnTest.Comparison.GREATER_OR_EQUAL;
-          case GREATER -> ColumnTest.Comparison.GREATER;
+          case LESS -> ColumnPredicate.Comparison.LESS;
+          case LESS_OR_EQUAL -> ColumnPredicate.Comparison.LESS_OR_EQUAL;
+          case EQUAL -> ColumnPredicate.Comparison.EQUAL;
+          case NOT_EQUAL -> ColumnPredicate.Comparison.NOT_EQUAL;
+          case GREATER_OR_EQUAL -> ColumnPredicate.Comparison.GREATER_OR_EQUAL;
+          case GREATER -> ColumnPredicate.Comparison.GREATER;
           case COMPARISON_UNSPECIFIED, UNRECOGNIZED ->
               throw new InvalidRequestException("a test has no comparison that this server knows");
         },

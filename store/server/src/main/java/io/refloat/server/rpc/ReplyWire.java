@@ -17,8 +17,8 @@ import io.refloat.shard.model.Outcome.NotACounter;
 import io.refloat.shard.model.Outcome.NotServing;
 import io.refloat.shard.model.Outcome.TooLarge;
 import io.refloat.shard.model.Outcome.Uncertain;
-import io.refloat.shard.model.Page;
 import io.refloat.shard.model.ResultCell;
+import io.refloat.shard.model.ResultPage;
 import io.refloat.shard.model.ResultRow;
 import io.refloat.shard.model.RowPosition;
 import java.nio.ByteBuffer;
@@ -70,7 +70,7 @@ final class ReplyWire {
     return encoded.build();
   }
 
-  static ScanReply page(Page page, boolean packed) {
+  static ScanReply page(ResultPage page, boolean packed) {
     var reply = ScanReply.newBuilder();
     if (packed) {
       reply.setPackedRows(pack(page.rows())).setPackedCount(page.rows().size());

@@ -30,7 +30,7 @@ public record Selection(
     KeyRange qualifiers,
     CellFilters filters,
     TimestampUnit unit,
-    List<ColumnTest> tests) {
+    List<ColumnPredicate> tests) {
   /** The newest version of every column. */
   public static final Selection NEWEST = new Selection(List.of(), List.of(), 1, 0, 0, 0);
 
@@ -86,7 +86,7 @@ public record Selection(
     return with(maxColumns, filters, other, tests);
   }
 
-  public Selection inRowsPassing(List<ColumnTest> others) {
+  public Selection inRowsPassing(List<ColumnPredicate> others) {
     return with(maxColumns, filters, unit, others);
   }
 
@@ -115,7 +115,7 @@ public record Selection(
   Stream<String> namedFamilies() {
     return Stream.concat(
         Stream.concat(families.stream(), requiredFamilies.stream()),
-        Stream.concat(columns.stream(), tests.stream().map(ColumnTest::column))
+        Stream.concat(columns.stream(), tests.stream().map(ColumnPredicate::column))
             .map(Column::family));
   }
 
@@ -139,7 +139,7 @@ public record Selection(
   }
 
   private Selection with(
-      int maxColumns, CellFilters filters, TimestampUnit unit, List<ColumnTest> tests) {
+      int maxColumns, CellFilters filters, TimestampUnit unit, List<ColumnPredicate> tests) {
     return new Selection(
         families,
         columns,

@@ -5,7 +5,7 @@ import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.cells.StoredCell;
 import io.refloat.shard.file.ReadScope;
 import io.refloat.shard.model.KeyRange;
-import io.refloat.shard.model.Page;
+import io.refloat.shard.model.ResultPage;
 import io.refloat.shard.model.ResultRow;
 import io.refloat.shard.model.RowPosition;
 import io.refloat.shard.model.ScanSpec;
@@ -72,21 +72,21 @@ final class PageReader {
     return new RowWalk.Forward(sources, range);
   }
 
-  Page read(Sequence visible, long maxMoves) {
-    Page page = fill(visible, filtering.moves(), maxMoves);
+  ResultPage read(Sequence visible, long maxMoves) {
+    ResultPage page = fill(visible, filtering.moves(), maxMoves);
     scope.noteCells(moves(), cellsReturned);
     return page;
   }
 
   /** The moves spent on compiling do not count, or a page might end before its first row. */
-  private Page fill(Sequence visible, long compiling, long maxMoves) {
+  private ResultPage fill(Sequence visible, long compiling, long maxMoves) {
     StoredCell start = StoredCell.beforeRow(range.start());
     long bytes = 0;
     StoredCell cell;
     while ((cell = walk.nextRow()) != null) {
       boolean full = rows.size() == scan.maxRows() || bytes > scan.maxBytes();
       if (full || moves() + filtering.moves() - compiling >= maxMoves) {
-        return new Page(rows, walk.resumeWith(cell.copyRow()));
+        return new ResultPage(rows, walk.resumeWith(cell.copyRow()));
       }
       if (!keys.acceptsRowOf(cell)) {
         scope.noteMoves(MOVES_PER_SEEK);
@@ -102,10 +102,10 @@ final class PageReader {
       }
       ResultRow row = reader.read();
       if (reader.hasChanged()) {
-        return Page.ROW_CHANGED;
+        return ResultPage.ROW_CHANGED;
       }
       if (row.more() && !rows.isEmpty()) {
-        return new Page(rows, walk.resumeWith(row.key()));
+        return new ResultPage(rows, walk.resumeWith(row.key()));
       }
       if (!row.cells().isEmpty()) {
         bytes += reader.bytes();
@@ -113,10 +113,10 @@ final class PageReader {
         cellsReturned += row.cells().size();
       }
       if (row.more()) {
-        return new Page(rows, row.key(), reader.cutAt(visible), false);
+        return new ResultPage(rows, row.key(), reader.cutAt(visible), false);
       }
     }
-    return new Page(rows, beyondShard());
+    return new ResultPage(rows, beyondShard());
   }
 
   /** Null if the row fails a test. One that is resumed has passed for its first piece. */

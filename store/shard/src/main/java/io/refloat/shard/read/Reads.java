@@ -6,7 +6,7 @@ import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.cells.StoredCell;
 import io.refloat.shard.file.ReadScope;
 import io.refloat.shard.model.KeyRange;
-import io.refloat.shard.model.Page;
+import io.refloat.shard.model.ResultPage;
 import io.refloat.shard.model.ResultRow;
 import io.refloat.shard.model.ScanSpec;
 import java.util.List;
@@ -46,7 +46,7 @@ public final class Reads {
    * @param maxMoves the page ends with the row in which it has done this much work, even if it has
    *     found nothing
    */
-  public static Page page(
+  public static ResultPage page(
       Supplier<List<CellCursor>> cursors,
       Sequence visible,
       KeyRange shard,

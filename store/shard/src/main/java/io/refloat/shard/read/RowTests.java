@@ -10,7 +10,7 @@ import io.refloat.shard.cells.StoredCell;
 import io.refloat.shard.cells.VersionFilter;
 import io.refloat.shard.expiry.Expiry;
 import io.refloat.shard.file.ReadScope;
-import io.refloat.shard.model.ColumnTest;
+import io.refloat.shard.model.ColumnPredicate;
 import io.refloat.shard.model.FamilySpec;
 import io.refloat.shard.model.Selection;
 import io.refloat.shard.model.TimeRange;
@@ -22,13 +22,13 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 
 /**
- * Tells whether a row passes a read's {@link ColumnTest}s. It has cursors of its own, since a
+ * Tells whether a row passes a read's {@link ColumnPredicate}s. It has cursors of its own, since a
  * tested column may come after those to return, and so nothing is copied of a row that fails.
  */
 final class RowTests {
   /** The tests of one column, each with its range of time as the table stores timestamps. */
   private record OfColumn(
-      FamilySpec family, byte[] qualifier, VersionFilter limits, List<ColumnTest> tests) {}
+      FamilySpec family, byte[] qualifier, VersionFilter limits, List<ColumnPredicate> tests) {}
 
   private final NavigableSet<OfColumn> columns =
       new TreeSet<>(
@@ -37,12 +37,12 @@ final class RowTests {
 
   private final Expiry expiry;
   private final FilterWork work;
-  private final List<ColumnTest> undecided = new ArrayList<>();
+  private final List<ColumnPredicate> undecided = new ArrayList<>();
 
   RowTests(Selection selection, Expiry expiry, FilterWork work) {
     this.expiry = expiry;
     this.work = work;
-    for (ColumnTest test : selection.tests()) {
+    for (ColumnPredicate test : selection.tests()) {
       FamilySpec family = expiry.schema().named(test.column().family());
       var column =
           new OfColumn(
@@ -52,14 +52,14 @@ final class RowTests {
       requireNonNull(columns.floor(column))
           .tests
           .add(
-              new ColumnTest(
+              new ColumnPredicate(
                   test.column(), test.comparison(), test.value(), times, test.orMissing()));
     }
   }
 
   /** Lets the cursors leave out the other families, unless a row that has no others may pass. */
   void narrow(List<CellCursor> sources) {
-    if (columns.stream().flatMap(it -> it.tests.stream()).allMatch(ColumnTest::orMissing)) {
+    if (columns.stream().flatMap(it -> it.tests.stream()).allMatch(ColumnPredicate::orMissing)) {
       return;
     }
     long families =
@@ -95,13 +95,13 @@ final class RowTests {
       }
       walk.next();
     }
-    return undecided.isEmpty() || undecided.stream().allMatch(ColumnTest::orMissing);
+    return undecided.isEmpty() || undecided.stream().allMatch(ColumnPredicate::orMissing);
   }
 
   /** Decides the tests whose ranges do not lie below this version. False if one fails. */
   private boolean decideBy(StoredCell put) {
     for (int i = undecided.size() - 1; i >= 0; i--) {
-      ColumnTest test = undecided.get(i);
+      ColumnPredicate test = undecided.get(i);
       if (put.timestamp() <= test.times().last()) {
         undecided.remove(i);
         boolean isInRange = put.timestamp() >= test.times().first();

@@ -10,7 +10,7 @@ import java.util.List;
  * @param times in the unit of the request
  * @param orMissing whether it passes if there is no such version
  */
-public record ColumnTest(
+public record ColumnPredicate(
     Column column, Comparison comparison, byte[] value, TimeRange times, boolean orMissing) {
   public enum Comparison {
     LESS,

@@ -12,14 +12,14 @@ import org.jspecify.annotations.Nullable;
  * @param cut where the row at {@code resumeAt} was cut. There may be no cells of it in this page
  * @param rowChanged the rest of a cut row cannot be read as of its first piece; there are no rows
  */
-public record Page(
+public record ResultPage(
     List<ResultRow> rows,
     byte @Nullable [] resumeAt,
     @Nullable RowPosition cut,
     boolean rowChanged) {
-  public static final Page ROW_CHANGED = new Page(List.of(), null, null, true);
+  public static final ResultPage ROW_CHANGED = new ResultPage(List.of(), null, null, true);
 
-  public Page(List<ResultRow> rows, byte @Nullable [] resumeAt) {
+  public ResultPage(List<ResultRow> rows, byte @Nullable [] resumeAt) {
     this(rows, resumeAt, null, false);
   }
 }
