@@ -1,6 +1,6 @@
 # A standby that cannot read the lost log deposes the coordinator that has the state
 
-Id: CO8. Status: fixed in part.
+Id: CO8. Status: fixed.
 
 Found by: an independent test of the fixes after `67bf8071`, on real processes.
 
@@ -26,8 +26,11 @@ To save the state sooner would only shorten the race. To spare the writer only f
 
 A takeover for silence takes a lookup and a read more. A blind standby sends the live writer to a new segment about once a minute.
 
+## On HDFS
+
+There nothing is sealed ahead, so a blind standby still deposed the active coordinator. It cannot simply wait until it can read: after its DataNodes have restarted, an open log is readable only once it is fenced.
+From version 11 it reads [the twin log](../decisions/twin-log.md), which lies on other DataNodes. `TakeoverTest.aStandbyThatCanNeverReadOneLogLeavesTheActiveProcessAlone` runs on the storage in memory, which lacks the same step, and `HdfsSidesTest` shows the placement. No coordinator was run on an HDFS that had lost those DataNodes.
+
 ## What is left
 
-On HDFS nothing is sealed ahead, so a blind standby still deposes the active coordinator. That is past the fault model, since no copy of that part of the log answers.
-It cannot simply wait until it can read: after its DataNodes have restarted, an open log is readable only once it is fenced. No fix was tried.
-`TakeoverTest.aStandbyThatCanNeverReadTheLogLeavesTheActiveProcessAlone` is the expected failure. It runs on the storage in memory, which lacks the same step. It was not run on HDFS.
+A standby on HDFS that can read neither log still deposes the active coordinator. That takes the DataNodes of both to be away: six, in a cluster that has so many.

@@ -17,4 +17,4 @@ At first it raised the alarm before that append, so a deposed coordinator took w
 
 **Test.** `StoreOnOldDisksTest.aCoordinatorReportsThatItsOwnLogIsLostAndSavesItsStateAnew` was seen to fail.
 
-**Cost.** Three listings every 10 s. After such a loss, the core stops once to copy its state. If no coordinator runs on until then, no copy of the state is left.
+**Cost.** Three listings every 10 s. After such a loss, the core stops once to copy its state. If no coordinator ran on until then, no copy of the state was left. From version 11 [the twin log](../decisions/twin-log.md) has one.

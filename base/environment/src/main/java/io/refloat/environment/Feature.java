@@ -25,6 +25,9 @@ public enum Feature {
   /** Format 17 of the coordinator's snapshot. */
   SNAPSHOT_FORMAT_17(11),
 
+  /** A second log for each generation, and snapshots that say on which side of storage they lie. */
+  TWIN_LOG(11),
+
   // Tables and their operations
 
   /** Tables that are disabled or read-only, or have attributes. */

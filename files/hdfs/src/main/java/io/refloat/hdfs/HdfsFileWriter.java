@@ -8,6 +8,7 @@ import io.refloat.hdfs.names.InodeLocator;
 import io.refloat.hdfs.names.StoreRoot;
 import io.refloat.storage.FileWriter;
 import io.refloat.storage.Locator;
+import io.refloat.storage.Side;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StorageException.Reason;
 import io.refloat.storage.StoragePath;
@@ -44,14 +45,15 @@ final class HdfsFileWriter implements FileWriter {
   private long written;
   private boolean over;
 
-  HdfsFileWriter(StoreRoot root, StoragePath name, HdfsSpace space, Environment environment)
+  HdfsFileWriter(
+      StoreRoot root, StoragePath name, Side side, HdfsSpace space, Environment environment)
       throws IOException {
     this.environment = environment;
     this.space = space;
     this.root = root;
     this.name = name;
     this.staged = root.stagingPath();
-    this.out = root.tree().create(staged, BLOCK_BYTES);
+    this.out = root.tree().create(staged, BLOCK_BYTES, side);
   }
 
   @Override

@@ -22,6 +22,7 @@ import io.refloat.storage.Locator;
 import io.refloat.storage.LogReader;
 import io.refloat.storage.LogWriter;
 import io.refloat.storage.SharedStorage;
+import io.refloat.storage.Side;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StorageException.Reason;
 import io.refloat.storage.StoragePath;
@@ -124,7 +125,12 @@ public final class HdfsStorage implements SharedStorage {
 
   @Override
   public FileWriter createFile(StoragePath path) {
-    return HdfsCall.about(path, () -> new HdfsFileWriter(root, path, space, environment));
+    return createFile(path, Side.ANY);
+  }
+
+  @Override
+  public FileWriter createFile(StoragePath path, Side side) {
+    return HdfsCall.about(path, () -> new HdfsFileWriter(root, path, side, space, environment));
   }
 
   @Override
@@ -139,6 +145,11 @@ public final class HdfsStorage implements SharedStorage {
 
   @Override
   public LogWriter createLog(StoragePath path) {
+    return createLog(path, Side.ANY);
+  }
+
+  @Override
+  public LogWriter createLog(StoragePath path, Side side) {
     HdfsCall<Optional<LogDirectory>> create =
         () -> {
           startupCheck.requireSightOfFullDisks();
@@ -150,7 +161,7 @@ public final class HdfsStorage implements SharedStorage {
             .orElseThrow(() -> new StorageException(Reason.ALREADY_EXISTS, path + " exists"));
     var writer =
         new HdfsLogWriter(
-            directory, recovery, environment, THREADS, startupCheck::requireWorkingFence);
+            directory, side, recovery, environment, THREADS, startupCheck::requireWorkingFence);
     writers.add(writer);
     writer.stopped().thenRun(() -> writers.remove(writer));
     return writer;

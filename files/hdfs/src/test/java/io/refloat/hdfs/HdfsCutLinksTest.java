@@ -11,6 +11,7 @@ import io.refloat.hdfs.log.TestSegments;
 import io.refloat.hdfs.names.HdfsTree;
 import io.refloat.hdfs.names.StoreRoot;
 import io.refloat.knownbug.KnownBug;
+import io.refloat.storage.Side;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -105,7 +106,7 @@ class HdfsCutLinksTest {
   void aSegmentWaitsForADiskThatItCannotDoWithout(@TempDir Path disks) throws Exception {
     try (var hdfs = new TestHdfs(disks, List.of("a1", "b1"), OFFERS_ANY);
         HdfsTree tree = hdfs.tree()) {
-      DFSOutputStream out = tree.createSegment("/segment", 1 << 20);
+      DFSOutputStream out = tree.createSegment("/segment", 1 << 20, Side.ANY);
       ThrowingCallable syncTwice =
           () -> {
             for (int i = 0; i < 2; i++) {
@@ -157,7 +158,7 @@ class HdfsCutLinksTest {
   }
 
   private static List<String> pipelineOfANewSegment(StoreRoot root) throws IOException {
-    try (DFSOutputStream out = root.tree().createSegment(root.stagingPath(), 1 << 20)) {
+    try (DFSOutputStream out = root.tree().createSegment(root.stagingPath(), 1 << 20, Side.ANY)) {
       out.write(0);
       out.hsync();
       return HdfsTree.pipelineOf(out).stream().map(LocalDaemons::nameOf).toList();

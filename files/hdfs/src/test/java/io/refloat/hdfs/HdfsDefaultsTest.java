@@ -13,6 +13,7 @@ import io.refloat.hdfs.names.LeaseLimit;
 import io.refloat.knownbug.KnownBug;
 import io.refloat.storage.FileWriter;
 import io.refloat.storage.SharedStorage;
+import io.refloat.storage.Side;
 import io.refloat.storage.StoragePath;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -75,7 +76,7 @@ class HdfsDefaultsTest {
 
   private static void assertAFileGoesAround(String name, TestHdfs hdfs, HdfsTree tree, String path)
       throws IOException {
-    try (DFSOutputStream out = tree.create(path, 1 << 20)) {
+    try (DFSOutputStream out = tree.create(path, 1 << 20, Side.ANY)) {
       out.write(0);
     }
     assertThat(hdfs.blocksExpectedOn(name)).as(path).isZero();
@@ -162,7 +163,7 @@ class HdfsDefaultsTest {
 
   private static List<DatanodeInfo> pipelineOfANewFile(HdfsTree tree, String path)
       throws IOException {
-    try (DFSOutputStream out = tree.create(path, 1 << 20)) {
+    try (DFSOutputStream out = tree.create(path, 1 << 20, Side.ANY)) {
       out.write(0);
       out.hsync();
       return HdfsTree.pipelineOf(out);
@@ -232,7 +233,7 @@ class HdfsDefaultsTest {
   void aFileIsNotRebuiltAroundADataNodeThatIsSilent(@TempDir Path disks) throws IOException {
     try (var hdfs = new TestHdfs(disks, List.of("a1", "b1", "c1"), OFFERS_SILENT_NODES);
         HdfsTree tree = hdfs.tree()) {
-      DFSOutputStream out = tree.create("/file", 1 << 20);
+      DFSOutputStream out = tree.create("/file", 1 << 20, Side.ANY);
       out.write(new byte[200_000]);
       await()
           .atMost(TestHdfs.PATIENCE)

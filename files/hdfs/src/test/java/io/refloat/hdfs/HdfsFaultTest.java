@@ -14,6 +14,7 @@ import io.refloat.storage.FencedLog;
 import io.refloat.storage.LogReader;
 import io.refloat.storage.LogWriter;
 import io.refloat.storage.SharedStorage;
+import io.refloat.storage.Side;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StoragePath;
 import java.io.IOException;
@@ -142,7 +143,7 @@ class HdfsFaultTest {
   /** Without our writer, which may leave a pipeline before Hadoop's client has rebuilt it. */
   @Test
   void aSegmentTakesNoMoreBytesOnceOneOfItsDataNodesHasGone() throws IOException {
-    DFSOutputStream out = tree.createSegment(folder + "/segment", 1 << 20);
+    DFSOutputStream out = tree.createSegment(folder + "/segment", 1 << 20, Side.ANY);
     ThrowingCallable sync =
         () -> {
           out.write(new byte[HdfsTree.CHUNK_BYTES]);

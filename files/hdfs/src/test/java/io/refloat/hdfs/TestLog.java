@@ -13,6 +13,7 @@ import io.refloat.hdfs.names.HdfsTree;
 import io.refloat.hdfs.names.StoreRoot;
 import io.refloat.storage.LogReader;
 import io.refloat.storage.SharedStorage;
+import io.refloat.storage.Side;
 import io.refloat.storage.StoragePath;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -48,7 +49,7 @@ final class TestLog {
     var root = new StoreRoot(tree, environment, hdfs.address(), "/store");
     directory = LogDirectory.create(root, path, false).orElseThrow();
     var recovery = new SegmentRecovery(root, environment, THREADS);
-    writer = new HdfsLogWriter(directory, recovery, environment, THREADS, () -> {});
+    writer = new HdfsLogWriter(directory, Side.ANY, recovery, environment, THREADS, () -> {});
   }
 
   CompletableFuture<Long> append() {

@@ -47,6 +47,11 @@ public interface SharedStorage extends AutoCloseable {
   /** Begins a file, which nobody can see until {@link FileWriter#commit}. */
   FileWriter createFile(StoragePath path);
 
+  /** The same, with its copies on that side of the nodes as far as can be. */
+  default FileWriter createFile(StoragePath path, Side side) {
+    return createFile(path);
+  }
+
   /** Opens a committed file, or fails with {@code NOT_FOUND}. */
   FileReader openFile(StoragePath path);
 
@@ -62,6 +67,11 @@ public interface SharedStorage extends AutoCloseable {
    * name is taken, as it is by a log that was fenced before it was created.
    */
   LogWriter createLog(StoragePath path);
+
+  /** The same, with its copies on that side of the nodes as far as can be. */
+  default LogWriter createLog(StoragePath path, Side side) {
+    return createLog(path);
+  }
 
   /**
    * Reads a live or fenced log from entry {@code from} on. A missing log is {@code NOT_FOUND} and a

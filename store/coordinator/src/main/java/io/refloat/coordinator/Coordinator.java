@@ -124,7 +124,7 @@ public final class Coordinator implements AutoCloseable {
         Runner.start(
             environment,
             storage,
-            new ClusterDomain(version.supported()),
+            new ClusterDomain(version.supported(), settings.firstVersion()),
             engine -> lead(termOf(engine, network), started),
             settings.log(address));
     started.complete(runner);

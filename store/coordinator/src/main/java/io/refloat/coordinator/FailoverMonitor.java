@@ -110,7 +110,7 @@ final class FailoverMonitor implements AutoCloseable {
             .filter(it -> !silent.suspected().contains(it) && it.compareTo(own.getAddress()) < 0)
             .count();
     if (rank == 0) {
-      fences.prepare(runner.logOf(status.generation()));
+      runner.logsOf(status.generation()).forEach(fences::prepare);
       fences.prepareForServersAt(silent.suspected());
     }
     if (lost.contains(status.activeName())) {

@@ -39,6 +39,15 @@ public interface Domain<S, C, E> {
   /** Writes all of the state to a buffered stream. */
   void writeSnapshot(S state, OutputStream out) throws IOException;
 
+  /**
+   * Whether a generation that begins with this state writes its log twice. False while a build that
+   * knows of only one log may have to take over. Once true of a state that has been changed, it
+   * stays so.
+   */
+  default boolean mayTwinLog(S state) {
+    return true;
+  }
+
   /** Reads what {@link #writeSnapshot} wrote, from a buffered stream that ends where that did. */
   S readSnapshot(InputStream in) throws IOException;
 }

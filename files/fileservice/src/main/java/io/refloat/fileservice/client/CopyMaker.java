@@ -10,6 +10,7 @@ import io.refloat.protocol.files.CopiesGrpc;
 import io.refloat.protocol.files.CreateReply;
 import io.refloat.protocol.files.CreateRequest;
 import io.refloat.protocol.files.DeleteCopiesRequest;
+import io.refloat.storage.Side;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StorageException.Reason;
 import java.time.Duration;
@@ -29,9 +30,13 @@ final class CopyMaker {
   private final CopyPlacement placement;
 
   CopyMaker(NodeDirectory nodes) {
+    this(nodes, Side.ANY);
+  }
+
+  CopyMaker(NodeDirectory nodes, Side side) {
     this.environment = nodes.environment();
     this.nodes = nodes;
-    this.placement = new CopyPlacement(nodes);
+    this.placement = new CopyPlacement(nodes, side);
   }
 
   /** What a new segment is for. */

@@ -1,9 +1,11 @@
 package io.refloat.fileservice.client;
 
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toSet;
 
 import io.refloat.fileservice.copysets.Spread;
 import io.refloat.fileservice.segment.NodeTieBreak;
+import io.refloat.storage.Side;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -17,12 +19,19 @@ import java.util.stream.Stream;
  * Chooses nodes for copies: those of a copyset that is in good order, or failing that any, over as
  * many zones and racks as there are. Among equals it draws at random, with a leaning towards those
  * that have room.
+ *
+ * <p>Given a side, it takes a copyset that lies there, or else one that mostly does. Either way the
+ * other side never gets the same three nodes.
  */
-record CopyPlacement(NodeDirectory nodes) {
+record CopyPlacement(NodeDirectory nodes, Side side) {
   static final int COPIES = 3;
 
   /** Enough for one bad disk, and allowed only while no third node answers. */
   static final int MIN_COPIES = 2;
+
+  CopyPlacement(NodeDirectory nodes) {
+    this(nodes, Side.ANY);
+  }
 
   Spread spreadOf(Collection<FileNodeInfo> some) {
     return spreadOf(some.stream());
@@ -42,24 +51,45 @@ record CopyPlacement(NodeDirectory nodes) {
       boolean suspect,
       long inZone,
       long neighbours,
-      long slowInRack) {
+      long slowInRack,
+      boolean offSide) {
     static final Comparator<Rank> ORDER =
         Comparator.comparing(Rank::inTheOnlyZone)
             .thenComparing(Rank::inTheOnlyRack)
             .thenComparing(Rank::suspect)
             .thenComparingLong(Rank::inZone)
             .thenComparingLong(Rank::neighbours)
-            .thenComparingLong(Rank::slowInRack);
+            .thenComparingLong(Rank::slowInRack)
+            .thenComparing(Rank::offSide);
   }
 
   /** The best node to join {@code chosen}, of those that {@code allowed} accepts. */
   Optional<FileNodeInfo> next(List<FileNodeInfo> chosen, Predicate<FileNodeInfo> allowed) {
-    return inCopyset(chosen, allowed).or(() -> bestOf(candidates(allowed), chosen));
+    Predicate<String> onSide = onSide();
+    return inCopyset(chosen, allowed, copyset -> copyset.stream().allMatch(onSide))
+        .or(
+            () ->
+                side == Side.ANY
+                    ? Optional.empty()
+                    : inCopyset(
+                        chosen,
+                        allowed,
+                        copyset -> 2 * copyset.stream().filter(onSide).count() > COPIES))
+        .or(() -> bestOf(candidates(allowed), chosen));
+  }
+
+  private Predicate<String> onSide() {
+    if (side == Side.ANY) {
+      return _ -> true;
+    }
+    var order = Comparator.comparing(FileNodeInfo::rack).thenComparing(FileNodeInfo::name);
+    return side.among(nodes.unretired(), order).stream().map(FileNodeInfo::name).collect(toSet())
+        ::contains;
   }
 
   /** No writer waits for the sake of a copyset: repair later moves what was placed outside one. */
   private Optional<FileNodeInfo> inCopyset(
-      List<FileNodeInfo> chosen, Predicate<FileNodeInfo> allowed) {
+      List<FileNodeInfo> chosen, Predicate<FileNodeInfo> allowed, Predicate<List<String>> wanted) {
     List<String> taken = chosen.stream().map(FileNodeInfo::name).toList();
     Predicate<FileNodeInfo> fit =
         node -> taken.contains(node.name()) || (allowed.test(node) && isBest(node));
@@ -67,6 +97,7 @@ record CopyPlacement(NodeDirectory nodes) {
         copyset -> {
           List<FileNodeInfo> members = nodes.named(copyset);
           return members.size() == COPIES
+              && wanted.test(copyset)
               && members.stream().allMatch(fit)
               && isSpreadWell(members);
         };
@@ -117,9 +148,10 @@ record CopyPlacement(NodeDirectory nodes) {
   Optional<FileNodeInfo> bestOf(Stream<FileNodeInfo> candidates, List<FileNodeInfo> chosen) {
     List<String> taken = chosen.stream().map(FileNodeInfo::name).toList();
     List<String> racks = chosen.stream().map(FileNodeInfo::rack).toList();
+    Predicate<String> onSide = onSide();
     return candidates
         .filter(node -> !taken.contains(node.name()))
-        .collect(groupingBy(node -> rankOf(node, racks)))
+        .collect(groupingBy(node -> rankOf(node, racks, onSide)))
         .entrySet()
         .stream()
         .min(Map.Entry.comparingByKey(Rank.ORDER))
@@ -175,7 +207,7 @@ record CopyPlacement(NodeDirectory nodes) {
     return nodes.all().stream().filter(nodes.freeSpace()::takesCopies).filter(allowed);
   }
 
-  private Rank rankOf(FileNodeInfo node, List<String> racksChosen) {
+  private Rank rankOf(FileNodeInfo node, List<String> racksChosen, Predicate<String> onSide) {
     int neighbours = Collections.frequency(racksChosen, node.rack());
     long inZone =
         racksChosen.stream().filter(it -> nodes.topology().areInOneZone(it, node.rack())).count();
@@ -185,6 +217,7 @@ record CopyPlacement(NodeDirectory nodes) {
         isSuspect(node),
         inZone,
         neighbours,
-        nodes.health().suspectsInRack(node.rack()));
+        nodes.health().suspectsInRack(node.rack()),
+        !onSide.test(node.name()));
   }
 }

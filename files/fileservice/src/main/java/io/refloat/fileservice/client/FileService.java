@@ -31,6 +31,7 @@ import io.refloat.storage.LogWriter;
 import io.refloat.storage.LossConsent;
 import io.refloat.storage.LostData;
 import io.refloat.storage.SharedStorage;
+import io.refloat.storage.Side;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StorageException.Reason;
 import io.refloat.storage.StorageNode;
@@ -149,11 +150,17 @@ public final class FileService implements SharedStorage {
 
   @Override
   public FileWriter createFile(StoragePath path) {
+    return createFile(path, Side.ANY);
+  }
+
+  @Override
+  public FileWriter createFile(StoragePath path, Side side) {
     return new ReplicatedFileWriter(
         nodes,
         names,
         retries,
         path,
+        side,
         file -> new ReplicatedFileReader(nodes, lookups, retries, path, file));
   }
 
@@ -170,9 +177,15 @@ public final class FileService implements SharedStorage {
 
   @Override
   public LogWriter createLog(StoragePath path) {
+    return createLog(path, Side.ANY);
+  }
+
+  @Override
+  public LogWriter createLog(StoragePath path, Side side) {
     var log = new LogRef(path, nodes.newId().toProto());
     names.createLog(log);
-    var writer = new ReplicatedLogWriter(nodes, names, log, retries.patience().multipliedBy(2));
+    var writer =
+        new ReplicatedLogWriter(nodes, names, log, side, retries.patience().multipliedBy(2));
     nodes.lease().cover(writer);
     return writer;
   }

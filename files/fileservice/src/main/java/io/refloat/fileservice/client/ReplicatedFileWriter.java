@@ -8,6 +8,7 @@ import io.refloat.protocol.files.Segment;
 import io.refloat.storage.FileReader;
 import io.refloat.storage.FileWriter;
 import io.refloat.storage.Locator;
+import io.refloat.storage.Side;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StorageException.Reason;
 import io.refloat.storage.StoragePath;
@@ -59,12 +60,13 @@ final class ReplicatedFileWriter implements FileWriter {
       NamespaceClient names,
       Retries retries,
       StoragePath path,
+      Side side,
       Function<Segment, FileReader> readers) {
     this.readers = readers;
     this.nodes = nodes;
     this.names = names;
     this.retries = retries;
-    this.maker = new CopyMaker(nodes);
+    this.maker = new CopyMaker(nodes, side);
     this.path = path;
     this.news = new Signal(nodes.environment());
   }

@@ -10,6 +10,7 @@ import io.refloat.fileservice.segment.Frames;
 import io.refloat.protocol.files.Log;
 import io.refloat.storage.LogWriter;
 import io.refloat.storage.NodeClock;
+import io.refloat.storage.Side;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StorageException.Reason;
 import java.nio.ByteBuffer;
@@ -97,7 +98,7 @@ final class ReplicatedLogWriter implements LogWriter {
 
   /** Starts writing a log that has just been created. */
   ReplicatedLogWriter(
-      NodeDirectory nodes, NamespaceClient names, LogRef self, Duration stallLimit) {
+      NodeDirectory nodes, NamespaceClient names, LogRef self, Side side, Duration stallLimit) {
     this.environment = nodes.environment();
     this.nodes = nodes;
     this.names = names;
@@ -108,7 +109,8 @@ final class ReplicatedLogWriter implements LogWriter {
     this.steps = new SerialTask(nodes.network().afterTurn(environment), this::stepOrEnd);
     this.spares = new SpareSegments(nodes);
     this.tokens = new TokenChecks(nodes);
-    this.allocator = new SegmentAllocator(nodes, names, self, spares, steps::schedule, this::fail);
+    this.allocator =
+        new SegmentAllocator(nodes, names, self, side, spares, steps::schedule, this::fail);
     allocator.start();
   }
 

@@ -7,6 +7,7 @@ import io.refloat.environment.Signal;
 import io.refloat.fileservice.client.CopyMaker.Purpose;
 import io.refloat.fileservice.segment.FrameRange;
 import io.refloat.protocol.files.Segment;
+import io.refloat.storage.Side;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StorageException.Reason;
 import java.time.Duration;
@@ -58,13 +59,14 @@ final class SegmentAllocator {
       NodeDirectory nodes,
       NamespaceClient names,
       LogRef owner,
+      Side side,
       SpareSegments spares,
       Runnable spareAdded,
       Consumer<StorageException> onFenced) {
     this.environment = nodes.environment();
     this.nodes = nodes;
     this.names = names;
-    this.maker = new CopyMaker(nodes);
+    this.maker = new CopyMaker(nodes, side);
     this.placement = new CopyPlacement(nodes);
     this.keepers = new SpareKeepers(nodes);
     this.owner = owner;

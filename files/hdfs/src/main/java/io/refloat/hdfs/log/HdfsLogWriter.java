@@ -4,6 +4,7 @@ import io.refloat.environment.Environment;
 import io.refloat.environment.Signal;
 import io.refloat.hdfs.names.HdfsCall;
 import io.refloat.storage.LogWriter;
+import io.refloat.storage.Side;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StorageException.Reason;
 import java.io.IOException;
@@ -63,6 +64,7 @@ public final class HdfsLogWriter implements LogWriter {
   /** {@code threads} run Hadoop's blocking calls, and must never queue them. */
   public HdfsLogWriter(
       LogDirectory directory,
+      Side side,
       SegmentRecovery recovery,
       Environment environment,
       Executor threads,
@@ -70,7 +72,8 @@ public final class HdfsLogWriter implements LogWriter {
     this.directory = directory;
     this.environment = environment;
     this.chain =
-        new HdfsSegmentChain(directory, recovery, environment, threads, this::requireNotClosed);
+        new HdfsSegmentChain(
+            directory, side, recovery, environment, threads, this::requireNotClosed);
     this.work = new Signal(environment);
     environment.startDedicated(
         "hdfs-log " + directory.name(), () -> writeUntilStopped(precondition));

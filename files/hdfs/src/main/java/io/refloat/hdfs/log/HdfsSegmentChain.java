@@ -6,6 +6,7 @@ import io.refloat.environment.Metrics;
 import io.refloat.environment.Signal;
 import io.refloat.hdfs.names.HdfsCall;
 import io.refloat.hdfs.names.HungDisks;
+import io.refloat.storage.Side;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StorageException.Reason;
 import java.io.IOException;
@@ -60,6 +61,7 @@ final class HdfsSegmentChain {
   /** {@code beforeWaiting} throws if the writer is no longer wanted. */
   HdfsSegmentChain(
       LogDirectory directory,
+      Side side,
       SegmentRecovery recovery,
       Environment environment,
       Executor threads,
@@ -71,7 +73,7 @@ final class HdfsSegmentChain {
     this.environment = environment;
     this.threads = threads;
     this.news = new Signal(environment);
-    this.spares = recovery.newSearch(news::raise);
+    this.spares = recovery.newSearch(side, news::raise);
     this.acknowledged = new AcknowledgedLength(directory.tree(), environment, threads);
     this.moves =
         environment

@@ -4,6 +4,7 @@ import io.refloat.environment.Environment;
 import io.refloat.hdfs.names.HdfsTree;
 import io.refloat.hdfs.names.Redundancy;
 import io.refloat.hdfs.names.StoreRoot;
+import io.refloat.storage.Side;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -60,9 +61,9 @@ final class SegmentPipeline {
   }
 
   /** A spare in the staging directory, which all its DataNodes have just synced. */
-  static SegmentPipeline open(StoreRoot root) throws IOException {
+  static SegmentPipeline open(StoreRoot root, Side side) throws IOException {
     String path = root.stagingPath();
-    DFSOutputStream out = root.tree().createSegment(path, BLOCK_BYTES);
+    DFSOutputStream out = root.tree().createSegment(path, BLOCK_BYTES, side);
     Environment.Alarm ifSlow = root.tree().disks().watch(out, root);
     try {
       return new SegmentPipeline(root, path, out);

@@ -6,6 +6,7 @@ import io.refloat.hdfs.log.SegmentCopy.Found;
 import io.refloat.hdfs.log.VerifiedChunks.WholeBatches;
 import io.refloat.hdfs.names.HdfsTree;
 import io.refloat.hdfs.names.StoreRoot;
+import io.refloat.storage.Side;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StorageException.Reason;
 import java.io.IOException;
@@ -241,13 +242,13 @@ public final class SegmentRecovery {
   }
 
   /** All of a client's searches for spares go at one pace. */
-  SparePipelines newSearch(Runnable whenReady) {
-    return new SparePipelines(root, environment, threads, openingTime, whenReady);
+  SparePipelines newSearch(Side side, Runnable whenReady) {
+    return new SparePipelines(root, side, environment, threads, openingTime, whenReady);
   }
 
   private SegmentPipeline openSpare() throws IOException, InterruptedException {
     var news = new Signal(environment);
-    var spares = newSearch(news::raise);
+    var spares = newSearch(Side.ANY, news::raise);
     long start = environment.nanos();
     try {
       while (environment.since(start).compareTo(PATIENCE) < 0) {

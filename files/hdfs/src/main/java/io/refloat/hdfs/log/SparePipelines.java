@@ -3,6 +3,7 @@ package io.refloat.hdfs.log;
 import io.refloat.environment.Backoff;
 import io.refloat.environment.Environment;
 import io.refloat.hdfs.names.StoreRoot;
+import io.refloat.storage.Side;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
@@ -24,6 +25,7 @@ final class SparePipelines {
   private static final int ORDERS_OF_THREE = 6;
 
   private final StoreRoot root;
+  private final Side side;
   private final Environment environment;
   private final Executor threads;
   private final OpeningTime openingTime;
@@ -40,11 +42,13 @@ final class SparePipelines {
 
   SparePipelines(
       StoreRoot root,
+      Side side,
       Environment environment,
       Executor threads,
       OpeningTime openingTime,
       Runnable whenReady) {
     this.root = root;
+    this.side = side;
     this.environment = environment;
     this.threads = threads;
     this.openingTime = openingTime;
@@ -105,7 +109,7 @@ final class SparePipelines {
     try {
       long start = environment.nanos();
       Duration usual = openingTime.usual();
-      SegmentPipeline spare = SegmentPipeline.open(root);
+      SegmentPipeline spare = SegmentPipeline.open(root, side);
       openingTime.record(environment.since(start), usual);
       if (offer(spare)) {
         whenReady.run();

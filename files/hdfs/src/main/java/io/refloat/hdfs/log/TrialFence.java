@@ -3,6 +3,7 @@ package io.refloat.hdfs.log;
 import io.refloat.environment.Environment;
 import io.refloat.hdfs.names.HdfsTree;
 import io.refloat.hdfs.names.StoreRoot;
+import io.refloat.storage.Side;
 import io.refloat.storage.StoragePath;
 import java.io.IOException;
 import java.util.List;
@@ -18,7 +19,7 @@ public record TrialFence(
   public void run() throws IOException, InterruptedException {
     LogDirectory scratch =
         LogDirectory.stage(root, root.stagingPath(), new StoragePath("scratch"), false);
-    var chain = new HdfsSegmentChain(scratch, recovery, environment, threads, () -> {});
+    var chain = new HdfsSegmentChain(scratch, Side.ANY, recovery, environment, threads, () -> {});
     try {
       chain.persist(new LogBatch(0, List.of(new byte[0])).encode(), 0);
       SegmentFile written = scratch.list().segments().getLast();

@@ -1,10 +1,15 @@
 package io.refloat.hdfs.names;
 
 import io.refloat.environment.Environment;
+import io.refloat.storage.Side;
 import java.io.Closeable;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import org.apache.hadoop.conf.Configuration;
@@ -21,6 +26,7 @@ import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
 import org.apache.hadoop.ipc.RemoteException;
 import org.apache.hadoop.security.AccessControlException;
 import org.apache.hadoop.util.DataChecksum;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The NameNode's calls, with the outcomes that callers expect as results. Thread-safe.
@@ -126,19 +132,19 @@ public record HdfsTree(
   }
 
   /** A new file that goes on with other DataNodes when one fails. */
-  public DFSOutputStream create(String path, long blockBytes) throws IOException {
-    return create(fileClient, path, blockBytes);
+  public DFSOutputStream create(String path, long blockBytes, Side side) throws IOException {
+    return create(fileClient, path, blockBytes, side);
   }
 
   /** A new file that fails for good when one of its DataNodes does. */
-  public DFSOutputStream createSegment(String path, long blockBytes) throws IOException {
-    return create(segmentClient, path, blockBytes);
+  public DFSOutputStream createSegment(String path, long blockBytes, Side side) throws IOException {
+    return create(segmentClient, path, blockBytes, side);
   }
 
   /** It is replicated, as erasure coding ignores syncs, and synced at its close. */
-  private static DFSOutputStream create(DFSClient client, String path, long blockBytes)
+  private DFSOutputStream create(DFSClient writer, String path, long blockBytes, Side side)
       throws IOException {
-    return client.create(
+    return writer.create(
         path,
         null,
         // A copy beside the writer is lost with it, and a hung one would be in every pipeline.
@@ -152,7 +158,32 @@ public record HdfsTree(
         blockBytes,
         null,
         BUFFER_BYTES,
-        new ChecksumOpt(DataChecksum.Type.CRC32C, CHUNK_BYTES));
+        new ChecksumOpt(DataChecksum.Type.CRC32C, CHUNK_BYTES),
+        favoured(side));
+  }
+
+  /**
+   * DataNodes of that side, each in another rack. The NameNode chooses the rest of a pipeline, and
+   * all of it for a user who may not list them.
+   */
+  private InetSocketAddress @Nullable [] favoured(Side side) throws IOException {
+    if (side == Side.ANY || !choice.exists()) {
+      return null;
+    }
+    var order =
+        Comparator.comparing(DatanodeInfo::getNetworkLocation)
+            .thenComparing(DatanodeInfo::getDatanodeUuid);
+    var ours = new ArrayList<>(side.among(dataNodes(DatanodeReportType.ALL).stream(), order));
+    Collections.shuffle(ours);
+    boolean hasOneRack = Redundancy.racksOf(ours) == 1;
+    var racks = new HashSet<String>();
+    InetSocketAddress[] favoured =
+        ours.stream()
+            .filter(node -> hasOneRack || racks.add(node.getNetworkLocation()))
+            .limit(client.getConf().getDefaultReplication() - (hasOneRack ? 1L : 0))
+            .map(node -> InetSocketAddress.createUnresolved(node.getIpAddr(), node.getXferPort()))
+            .toArray(InetSocketAddress[]::new);
+    return favoured.length == 0 ? null : favoured;
   }
 
   /** None unless this user may list them, which takes HDFS's superuser. */

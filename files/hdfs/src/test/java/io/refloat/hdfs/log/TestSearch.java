@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.refloat.environment.Environment;
 import io.refloat.hdfs.names.HdfsTree;
 import io.refloat.hdfs.names.StoreRoot;
+import io.refloat.storage.Side;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,7 +26,7 @@ public final class TestSearch {
     var time = new Time();
     var begun = new ArrayList<Runnable>();
     var root = new StoreRoot(tree, time, NOWHERE, "/store");
-    var spares = new SparePipelines(root, time, begun::add, openingTime, () -> {});
+    var spares = new SparePipelines(root, Side.ANY, time, begun::add, openingTime, () -> {});
     for (; time.nanos < SEARCH.toNanos(); time.nanos += Duration.ofMillis(20).toNanos()) {
       assertThat(spares.poll()).isEmpty();
     }

@@ -2,6 +2,7 @@ package io.refloat.hdfs.log;
 
 import io.refloat.hdfs.names.HdfsTree;
 import io.refloat.hdfs.names.StoreRoot;
+import io.refloat.storage.Side;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
@@ -18,7 +19,7 @@ public final class TestSegments {
 
   /** As a writer does that needs a new segment, and then finds that it does not. */
   public static void openAndDiscardSpare(StoreRoot root) throws IOException {
-    SegmentPipeline.open(root).discard();
+    SegmentPipeline.open(root, Side.ANY).discard();
   }
 
   /** A closed segment, after the last in the folder, which begins and ends at {@code first}. */

@@ -53,6 +53,10 @@ final class Contents {
     throw new StorageException(Reason.NOT_FOUND, "there is no log " + path);
   }
 
+  synchronized Stored stored(StoragePath path) {
+    return Objects.requireNonNull(byName.get(path.name()));
+  }
+
   synchronized FencedLog fence(StoragePath path) {
     return (byName.get(path.name()) instanceof StoredLog log ? log : createLog(path)).fence();
   }

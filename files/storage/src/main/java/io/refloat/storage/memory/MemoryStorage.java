@@ -78,6 +78,16 @@ public final class MemoryStorage implements SharedStorage {
     contents.log(path).loseFrom(entry);
   }
 
+  /**
+   * Loses every copy of a file, or of what a log has so far, on nodes that are still waited for.
+   * The log's writer goes on.
+   *
+   * @param hindersFence as it does if the writer has not sealed that part
+   */
+  public void loseCopies(StoragePath path, boolean hindersFence) {
+    contents.stored(path).loseCopies(hindersFence);
+  }
+
   /** Hides a file or log, as on a silent node which returns just after a salvage has looked. */
   public void loseUntilSalvaged(StoragePath path) {
     contents.takeAway(path);
@@ -325,7 +335,7 @@ public final class MemoryStorage implements SharedStorage {
     @Override
     public ByteBuffer read(long offset, int count) {
       int from = (int) Objects.checkFromIndexSize(offset, count, length);
-      byte[] bytes = carryOut(Call.READ_FILE, path.name(), file::bytes);
+      byte[] bytes = carryOut(Call.READ_FILE, path.name(), file::fetch);
       return ByteBuffer.wrap(Arrays.copyOfRange(bytes, from, from + count));
     }
   }

@@ -1,6 +1,7 @@
 package io.refloat.storage.memory;
 
 import io.refloat.storage.Locator;
+import io.refloat.storage.StorageException;
 import io.refloat.storage.StoragePath;
 import java.nio.ByteBuffer;
 
@@ -10,6 +11,14 @@ sealed interface Stored permits StoredFile, StoredLog {
   Locator locator();
 
   void delete();
+
+  /** See {@link MemoryStorage#loseCopies}. */
+  void loseCopies(boolean hindersFence);
+
+  static StorageException noCopyAnswers(StoragePath path) {
+    return new StorageException(
+        StorageException.Reason.UNAVAILABLE, "no copy of " + path + " answers");
+  }
 
   static Locator locatorOf(StoragePath path, long serial) {
     return Locator.issue(path, ByteBuffer.allocate(Long.BYTES).putLong(serial).array());

@@ -11,6 +11,7 @@ final class StoredFile implements Stored {
   private final StoragePath path;
   private final Locator locator;
   private byte @Nullable [] bytes;
+  private boolean isLost;
 
   StoredFile(StoragePath path, long serial, byte[] bytes) {
     this.path = path;
@@ -28,6 +29,19 @@ final class StoredFile implements Stored {
       throw new StorageException(StorageException.Reason.NOT_FOUND, path + " has been deleted");
     }
     return bytes;
+  }
+
+  /** Its bytes, from a copy. */
+  synchronized byte[] fetch() {
+    if (isLost && bytes != null) {
+      throw Stored.noCopyAnswers(path);
+    }
+    return bytes();
+  }
+
+  @Override
+  public synchronized void loseCopies(boolean hindersFence) {
+    isLost = true;
   }
 
   synchronized void damage(UnaryOperator<byte[]> damage) {

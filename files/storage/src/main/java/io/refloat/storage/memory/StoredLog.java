@@ -25,6 +25,8 @@ final class StoredLog implements Stored {
   private long first;
   private boolean fenced;
   private boolean deleted;
+  private long lostBefore;
+  private boolean isFenceHindered;
 
   StoredLog(StoragePath path, long serial, Capacity capacity) {
     this.capacity = capacity;
@@ -70,6 +72,9 @@ final class StoredLog implements Stored {
     if (from < first) {
       throw new StorageException(Reason.TRIMMED, path + " begins at " + first + ", not " + from);
     }
+    if (from < lostBefore) {
+      throw Stored.noCopyAnswers(path);
+    }
     if (from < Math.min(end(), to)) {
       return new LogReader.Entries(
           from, spanFrom(from).stream().limit(to - from).map(byte[]::clone).toList());
@@ -82,6 +87,9 @@ final class StoredLog implements Stored {
   }
 
   synchronized FencedLog fence() {
+    if (isFenceHindered) {
+      throw Stored.noCopyAnswers(path);
+    }
     fenced = true;
     wakeFollowers();
     var spans = new ArrayList<FencedLog.Span>();
@@ -95,6 +103,12 @@ final class StoredLog implements Stored {
 
   synchronized void loseFrom(long entry) {
     drop(entries.subList(index(entry), entries.size()));
+  }
+
+  @Override
+  public synchronized void loseCopies(boolean hindersFence) {
+    lostBefore = end();
+    isFenceHindered |= hindersFence && !fenced;
   }
 
   synchronized void damage(long entry, UnaryOperator<byte[]> damage) {

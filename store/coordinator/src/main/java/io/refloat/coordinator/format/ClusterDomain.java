@@ -6,6 +6,7 @@ import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.ShardPrefetch;
 import io.refloat.environment.ClusterVersion;
+import io.refloat.environment.Feature;
 import io.refloat.environment.VersionRange;
 import io.refloat.procedure.Codec;
 import io.refloat.procedure.Domain;
@@ -25,6 +26,7 @@ public final class ClusterDomain implements Domain<ClusterState, ClusterChange, 
   private final ChangeCodec changes = new ChangeCodec();
   private final ProcedureCodec procedures;
   private final VersionRange supported;
+  private final ClusterVersion firstVersion;
 
   public ClusterDomain() {
     this(VersionRange.OF_THIS_BUILD);
@@ -32,6 +34,12 @@ public final class ClusterDomain implements Domain<ClusterState, ClusterChange, 
 
   /** Reads no further than where a version that it lacks becomes active. */
   public ClusterDomain(VersionRange supported) {
+    this(supported, ClusterVersion.NEWEST);
+  }
+
+  /** The same, for a coordinator that would begin a new cluster at {@code firstVersion}. */
+  public ClusterDomain(VersionRange supported, ClusterVersion firstVersion) {
+    this.firstVersion = firstVersion;
     this.supported = supported;
     this.procedures = new ProcedureCodec(supported);
   }
@@ -75,6 +83,11 @@ public final class ClusterDomain implements Domain<ClusterState, ClusterChange, 
     var state = new ClusterState(ClusterImageFormat.read(new StateDecoder(in)));
     requireReadable(state);
     return state;
+  }
+
+  @Override
+  public boolean mayTwinLog(ClusterState state) {
+    return state.isNew() ? firstVersion.allows(Feature.TWIN_LOG) : state.allows(Feature.TWIN_LOG);
   }
 
   private void requireReadable(ClusterState state) {

@@ -267,6 +267,11 @@ public final class ClusterState {
     return version().active().allows(feature);
   }
 
+  /** Whether it has yet to be given its first version, and is no older cluster's. */
+  public boolean isNew() {
+    return version().equals(VersionRecord.NONE) && counters().incarnation() == 0;
+  }
+
   boolean isHandedOver(UnflushedWalRef edits) {
     return deadLog(edits.server()).filter(FencedWalState::isHandover).isPresent();
   }

@@ -32,9 +32,7 @@ public record VersionAnnouncer(Term term, VersionSurvey survey, ClusterVersion f
       return Optional.of(gate.supported().mismatch("this coordinator", active));
     }
     if (active.isAfter(found.active())) {
-      boolean isNew =
-          found.equals(VersionRecord.NONE) && transaction.state().counters().incarnation() == 0;
-      ClusterVersion first = isNew ? firstVersion : active;
+      ClusterVersion first = transaction.state().isNew() ? firstVersion : active;
       // A coordinator of an older build that is still running stops at this record.
       transaction.change(new ClusterChange.VersionRecorded(new VersionRecord(first, true)));
     }

@@ -1,5 +1,6 @@
 package io.refloat.procedure.log;
 
+import io.refloat.procedure.log.HeldBackEntries.Placed;
 import io.refloat.procedure.state.EngineState;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -8,31 +9,21 @@ import java.util.function.IntSupplier;
 
 /** Consecutive entries of the log, which one thread decodes while another may be applying them. */
 final class DecodedEntries {
-  /** See {@link EngineState#beginReplay}. */
-  record Decoded(ProcedureLogEntry entry, IntSupplier applyChanges) {}
-
-  private final List<byte[]> entries;
-  private final long firstIndex;
+  private final List<Placed> entries;
   private final EngineState<?, ?, ?> state;
-  private final List<CompletableFuture<Decoded>> decoded;
+  private final List<CompletableFuture<IntSupplier>> decoded;
 
-  DecodedEntries(List<byte[]> entries, long firstIndex, EngineState<?, ?, ?> state) {
+  DecodedEntries(List<Placed> entries, EngineState<?, ?, ?> state) {
     this.entries = entries;
-    this.firstIndex = firstIndex;
     this.state = state;
-    decoded = entries.stream().map(_ -> new CompletableFuture<Decoded>()).toList();
+    decoded = entries.stream().map(_ -> new CompletableFuture<IntSupplier>()).toList();
   }
 
   /** Stops at the first entry that is damaged. */
   void decode() {
     for (int i = 0; i < entries.size(); i++) {
       try {
-        ProcedureLogEntry entry = ProcedureLogEntry.decode(entries.get(i));
-        if (entry.index() != firstIndex + i) {
-          throw new IllegalStateException(
-              "it has index " + entry.index() + " where " + (firstIndex + i) + " was due");
-        }
-        decoded.get(i).complete(new Decoded(entry, state.beginReplay(entry.batch())));
+        decoded.get(i).complete(state.beginReplay(entries.get(i).entry().batch().duplicate()));
       } catch (RuntimeException e) {
         decoded.get(i).completeExceptionally(e);
         return;
@@ -40,8 +31,8 @@ final class DecodedEntries {
     }
   }
 
-  /** Throws what decoding that entry did. */
-  Decoded await(int index) {
+  /** See {@link EngineState#beginReplay}. Throws what decoding that entry did. */
+  IntSupplier await(int index) {
     try {
       return decoded.get(index).join();
     } catch (CompletionException e) {

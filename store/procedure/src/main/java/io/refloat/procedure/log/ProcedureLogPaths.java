@@ -25,6 +25,16 @@ public record ProcedureLogPaths(StoragePath directory) {
     return numbered("/log/", generation);
   }
 
+  /** Has the same entries as the generation's log, if the generation has it at all. */
+  public StoragePath twin(long generation) {
+    return numbered("/twin/", generation);
+  }
+
+  /** Its log, and then its twin. */
+  public List<StoragePath> logsOf(long generation) {
+    return List.of(log(generation), twin(generation));
+  }
+
   /** The snapshot of the first {@code index} entries, which is the same whoever writes it. */
   public StoragePath snapshot(long index) {
     return numbered("/snapshot/", index);
@@ -33,6 +43,11 @@ public record ProcedureLogPaths(StoragePath directory) {
   /** The generations that have a log, rising. */
   public List<Long> logs(SharedStorage storage) {
     return numbers(names(storage, "/log/"), "");
+  }
+
+  /** The generations that have a twin, rising. */
+  public List<Long> twins(SharedStorage storage) {
+    return numbers(names(storage, "/twin/"), "");
   }
 
   /** The indexes whose snapshot is a file, rising. */

@@ -11,4 +11,9 @@ package io.refloat.procedure.log;
 public record ProcedureLogPosition(long generation, long entry, long index, String writer) {
   /** Before the first entry. Generation 0 has no log. */
   public static final ProcedureLogPosition START = new ProcedureLogPosition(0, 0, 0, "");
+
+  /** For a place before which every entry counts, and that is in each log of its generation. */
+  CommitMark asMark() {
+    return new CommitMark(index, generation);
+  }
 }

@@ -7,6 +7,7 @@ import io.refloat.procedure.state.EngineState;
 import io.refloat.procedure.state.Retention;
 import io.refloat.storage.LogWriter;
 import io.refloat.storage.SharedStorage;
+import io.refloat.storage.Side;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StorageException.Reason;
 import io.refloat.storage.StorageProbe;
@@ -17,6 +18,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
@@ -31,7 +33,8 @@ public record ProcedureStore<S, C, E>(
     Domain<S, C, E> domain,
     Retention retention) {
   private static final Logger log = LoggerFactory.getLogger(ProcedureStore.class);
-  private static final int SNAPSHOT_VERSION = 2;
+  private static final int WITHOUT_SIDE = 2;
+  private static final int WITH_SIDE = 3;
 
   /** The highest generation that has been claimed. */
   public long latestGeneration() {
@@ -44,11 +47,14 @@ public record ProcedureStore<S, C, E>(
   }
 
   /**
-   * Stores what a replica holds, and returns its size. It holds only acknowledged entries, so
-   * anyone may do this.
+   * Stores what a replica holds, and returns its size. Its last entry must be one that the caller
+   * has seen acknowledged. The snapshot lies apart from the one that the replica started from.
    */
   public long writeSnapshot(LogReplayer<S, C, E> replica) {
-    return write(replica.position(), out -> EngineSnapshotFormat.write(replica.ledger(), out));
+    return write(
+        replica.position(),
+        sideAfter(replica.sideOfSnapshot(), replica.ledger()),
+        out -> EngineSnapshotFormat.write(replica.ledger(), out));
   }
 
   /**
@@ -62,36 +68,47 @@ public record ProcedureStore<S, C, E>(
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-
-    return () -> write(position, copy::writeTo);
+    Side side = sideAfter(Side.ANY, ledger);
+    return () -> write(position, side, copy::writeTo);
   }
 
-  private long write(ProcedureLogPosition position, SnapshotForm.Content ledger) {
+  private Side sideAfter(Side last, EngineState<S, C, E> ledger) {
+    if (!domain.mayTwinLog(ledger.state())) {
+      return Side.ANY;
+    }
+    return last == Side.FIRST ? Side.SECOND : Side.FIRST;
+  }
+
+  private long write(ProcedureLogPosition position, Side side, SnapshotForm.Content ledger) {
     try {
-      return write(position, ledger, SnapshotForm.FILE);
+      return write(position, side, ledger, SnapshotForm.FILE);
     } catch (StorageException e) {
       // What is left of full disks is kept for the procedure log itself.
       if (e.reason() == Reason.ALREADY_EXISTS || storage.space().isFull()) {
         throw e;
       }
       log.warn("Storage took no file for a snapshot, so it goes into a log: {}", e.getMessage());
-      return write(position, ledger, SnapshotForm.LOG);
+      return write(position, side, ledger, SnapshotForm.LOG);
     }
   }
 
   private long write(
-      ProcedureLogPosition position, SnapshotForm.Content ledger, SnapshotForm form) {
+      ProcedureLogPosition position, Side side, SnapshotForm.Content ledger, SnapshotForm form) {
     try {
       return form.write(
           storage,
           layout.snapshot(position.index(), form).path(),
+          side,
           blocks -> {
             var header = new DataOutputStream(blocks);
-            header.writeInt(SNAPSHOT_VERSION);
+            header.writeInt(side == Side.ANY ? WITHOUT_SIDE : WITH_SIDE);
             header.writeLong(position.generation());
             header.writeLong(position.entry());
             header.writeLong(position.index());
             header.writeUTF(position.writer());
+            if (side != Side.ANY) {
+              header.writeBoolean(side == Side.SECOND);
+            }
             ledger.writeTo(blocks);
           });
     } catch (IOException e) {
@@ -113,6 +130,9 @@ public record ProcedureStore<S, C, E>(
     layout.logs(storage).stream()
         .filter(generation -> generation < kept.generation())
         .forEach(generation -> storage.delete(layout.log(generation)));
+    layout.twins(storage).stream()
+        .filter(generation -> generation < kept.generation())
+        .forEach(generation -> storage.delete(layout.twin(generation)));
   }
 
   /** Whether storage lists that snapshot, and every log from it up to the generation given. */
@@ -123,12 +143,30 @@ public record ProcedureStore<S, C, E>(
             .anyMatch(it -> it.index() >= snapshot.index());
   }
 
-  EngineSnapshot<S, C, E> empty() {
-    return new EngineSnapshot<>(ProcedureLogPosition.START, new EngineState<>(domain, retention));
+  /** The newest snapshot that can be read, or else the empty ledger before the first log. */
+  EngineSnapshot<S, C, E> newestInReach() {
+    return newestAfter(ProcedureLogPosition.START, new ArrayList<>())
+        .orElseGet(
+            () ->
+                new EngineSnapshot<>(
+                    ProcedureLogPosition.START, new EngineState<>(domain, retention), Side.ANY));
   }
 
-  /** The newest snapshot past {@code position} that is not damaged. */
+  /**
+   * The newest snapshot past {@code position} that can be read. Fails rather than find none while
+   * one is only out of reach.
+   */
   Optional<EngineSnapshot<S, C, E>> newestAfter(ProcedureLogPosition position) {
+    var outOfReach = new ArrayList<StorageException>();
+    Optional<EngineSnapshot<S, C, E>> newest = newestAfter(position, outOfReach);
+    if (newest.isEmpty() && !outOfReach.isEmpty()) {
+      throw outOfReach.getFirst();
+    }
+    return newest;
+  }
+
+  private Optional<EngineSnapshot<S, C, E>> newestAfter(
+      ProcedureLogPosition position, List<StorageException> outOfReach) {
     var listed = new ArrayDeque<>(layout.snapshotsOfEveryForm(storage));
     while (!listed.isEmpty() && listed.getLast().index() > position.index()) {
       ProcedureLogPaths.Snapshot newest = listed.removeLast();
@@ -139,7 +177,11 @@ public record ProcedureStore<S, C, E>(
           // Dropped since we listed it, so there are newer ones.
           listed = new ArrayDeque<>(layout.snapshotsOfEveryForm(storage));
         } else if (e instanceof StorageException trouble && trouble.reason() != Reason.CORRUPT) {
-          throw trouble;
+          if (Thread.currentThread().isInterrupted()) {
+            throw trouble;
+          }
+          log.warn("Passing over the snapshot {}: {}", newest.path(), trouble.getMessage());
+          outOfReach.add(trouble);
         } else {
           log.warn("Passing over the damaged snapshot {}", newest.path(), e);
         }
@@ -153,8 +195,10 @@ public record ProcedureStore<S, C, E>(
     InputStream blocks = stored.form().read(storage, stored.path(), environment);
     var header = new DataInputStream(blocks);
     int version = header.readInt();
-    if (version != SNAPSHOT_VERSION) {
-      throw new IOException("it has version " + version + ", and we read only " + SNAPSHOT_VERSION);
+    if (version != WITHOUT_SIDE && version != WITH_SIDE) {
+      throw new IOException(
+          "it has version %d, and we read only %d and %d"
+              .formatted(version, WITHOUT_SIDE, WITH_SIDE));
     }
     var position =
         new ProcedureLogPosition(
@@ -162,6 +206,11 @@ public record ProcedureStore<S, C, E>(
     if (position.index() != stored.index()) {
       throw new IOException("it is the snapshot of index " + position.index());
     }
-    return new EngineSnapshot<>(position, EngineSnapshotFormat.read(domain, retention, blocks));
+    Side side = Side.ANY;
+    if (version == WITH_SIDE) {
+      side = header.readBoolean() ? Side.SECOND : Side.FIRST;
+    }
+    return new EngineSnapshot<>(
+        position, EngineSnapshotFormat.read(domain, retention, blocks), side);
   }
 }

@@ -5,6 +5,7 @@ import io.refloat.storage.FileWriter;
 import io.refloat.storage.LogReader;
 import io.refloat.storage.LogWriter;
 import io.refloat.storage.SharedStorage;
+import io.refloat.storage.Side;
 import io.refloat.storage.StoragePath;
 import java.io.IOException;
 import java.io.InputStream;
@@ -18,8 +19,9 @@ import java.util.function.Consumer;
 enum SnapshotForm {
   FILE("") {
     @Override
-    long write(SharedStorage storage, StoragePath path, Content content) throws IOException {
-      try (FileWriter file = storage.createFile(path)) {
+    long write(SharedStorage storage, StoragePath path, Side side, Content content)
+        throws IOException {
+      try (FileWriter file = storage.createFile(path, side)) {
         long bytes = writeBlocks(content, file::write);
         file.commit();
         return bytes;
@@ -39,8 +41,9 @@ enum SnapshotForm {
    */
   LOG(".log") {
     @Override
-    long write(SharedStorage storage, StoragePath path, Content content) throws IOException {
-      try (LogWriter log = storage.createLog(path)) {
+    long write(SharedStorage storage, StoragePath path, Side side, Content content)
+        throws IOException {
+      try (LogWriter log = storage.createLog(path, side)) {
         long bytes = writeBlocks(content, block -> log.append(bytesOf(block)).join());
         storage.fenceLog(path);
         return bytes;
@@ -80,7 +83,8 @@ enum SnapshotForm {
   }
 
   /** Returns the size, once it is durable. */
-  abstract long write(SharedStorage storage, StoragePath path, Content content) throws IOException;
+  abstract long write(SharedStorage storage, StoragePath path, Side side, Content content)
+      throws IOException;
 
   abstract InputStream read(SharedStorage storage, StoragePath path, Environment environment);
 

@@ -1,5 +1,6 @@
 /**
- * A ledger on shared storage: one log for each generation, and snapshots.
+ * A ledger on shared storage: for each generation a log and its twin, and snapshots. Either log is
+ * enough to fence and to read, and either of the last two snapshots to start from.
  *
  * <p>Three rules keep a reader from mistaking part of the history for all of it. A generation's log
  * is created before the counter reaches it, so a missing log is never an empty one. Entries are

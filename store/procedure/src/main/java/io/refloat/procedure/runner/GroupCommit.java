@@ -3,6 +3,7 @@ package io.refloat.procedure.runner;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Signal;
 import io.refloat.procedure.core.Batch;
+import io.refloat.procedure.log.CommitMark;
 import io.refloat.procedure.log.ProcedureLogEntry;
 import io.refloat.procedure.state.BatchWriter;
 import io.refloat.procedure.state.EngineState;
@@ -39,6 +40,7 @@ final class GroupCommit<E> {
   private final ReentrantLock appending = new ReentrantLock();
 
   private final Deque<Append<E>> appends = new ConcurrentLinkedDeque<>();
+  private final Claim<?, ?, E> claim;
   private long nextIndex;
   private volatile long lastSentAt;
   private volatile long coreLastSentAt;
@@ -62,6 +64,18 @@ final class GroupCommit<E> {
     this.loggedClock = ledger.clock();
     this.lastSentAt = environment.nanos();
     this.coreLastSentAt = lastSentAt;
+    this.claim = claim;
+    carryOver();
+  }
+
+  /** Nobody waits for these. The success of any later append shows theirs. */
+  private void carryOver() {
+    CommitMark committed = claim.inheritance().committed();
+    long index = committed.entries();
+    for (ByteBuffer batch : claim.inheritance().carried()) {
+      log.append(
+          new ProcedureLogEntry(index++, writerName, false, committed, true, batch).encode());
+    }
   }
 
   boolean hasRoom() {
@@ -145,10 +159,22 @@ final class GroupCommit<E> {
     return appends.removeFirst().batch();
   }
 
+  /** What was carried over counts only with the first new entry. */
+  private @Nullable CommitMark committed() {
+    if (!claim.hasTwin()) {
+      return null;
+    }
+    long durable = durableIndex();
+    return durable > claim.index()
+        ? new CommitMark(durable, claim.generation())
+        : claim.inheritance().committed();
+  }
+
   private void send(Batch<E> batch) {
     var records = ByteBuffer.wrap(batch.bytes());
     byte[] entry =
-        new ProcedureLogEntry(nextIndex, writerName, asksForRelief.getAsBoolean(), records)
+        new ProcedureLogEntry(
+                nextIndex, writerName, asksForRelief.getAsBoolean(), committed(), false, records)
             .encode();
     lastSentAt = environment.nanos();
     CompletableFuture<Long> answer = log.append(entry);

@@ -98,7 +98,7 @@ final class LeaderLoop<S, C, E> {
         resignation = Optional.of(new Resignation<>(context, claim.ledger(), end));
       }
       // This tells the standbys not to wait.
-      context.archive().storage().fenceLog(context.archive().layout().log(claim.generation()));
+      context.fence().fence(claim.generation(), 0);
       log.info("Generation {} has resigned: {}", claim.generation(), ending);
     } catch (StorageException e) {
       ending = "it cannot write its log (" + e.getMessage() + ")";
@@ -132,6 +132,9 @@ final class LeaderLoop<S, C, E> {
         release();
         core.setTime(clock(), environment.wallMicros());
         boolean workLeft = work(core);
+        if (!claim.hasTwin() && context.mayTwinLog(claim.ledger())) {
+          inbox.resign("the next generation can write its log twice");
+        }
         turns.record(environment.since(began));
         if (commits.hasRoom() && (core.hasOutput() || !untilHeartbeat().isPositive())) {
           long index = commits.append(core.takeBatch());

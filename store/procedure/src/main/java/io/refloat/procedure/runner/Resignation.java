@@ -6,7 +6,6 @@ import io.refloat.procedure.log.ProcedureLogPosition;
 import io.refloat.procedure.state.EngineState;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StorageException.Reason;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
@@ -24,7 +23,6 @@ import org.slf4j.LoggerFactory;
 record Resignation<S, C, E>(
     Context<S, C, E> context, EngineState<S, C, E> ledger, ProcedureLogPosition end) {
   private static final Logger log = LoggerFactory.getLogger(Resignation.class);
-  private static final Duration READ_WAIT = Duration.ofMillis(100);
 
   /** Returns once the state has been read back or saved. A process that stops tries each once. */
   void secure(BooleanSupplier isStopping) throws InterruptedException {
@@ -52,15 +50,13 @@ record Resignation<S, C, E>(
 
   private boolean readsBack() {
     try (var replica = new LogReplayer<>(context.archive(), _ -> {})) {
-      while (replica.position().index() < end.index() && !Thread.currentThread().isInterrupted()) {
-        if (replica.read(READ_WAIT) == LogReplayer.Found.END) {
-          if (replica.generation() >= end.generation()) {
-            return false;
-          }
-          replica.nextLog();
+      while (replica.lastRead().generation() < end.generation()
+          || replica.lastRead().index() < end.index()) {
+        if (Thread.currentThread().isInterrupted() || !replica.readTowards(end.generation())) {
+          return false;
         }
       }
-      return replica.position().index() >= end.index();
+      return true;
     }
   }
 

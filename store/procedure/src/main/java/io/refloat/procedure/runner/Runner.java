@@ -12,6 +12,7 @@ import io.refloat.procedure.log.ProcedureStore;
 import io.refloat.storage.LogWriter;
 import io.refloat.storage.SharedStorage;
 import io.refloat.storage.StoragePath;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -114,9 +115,9 @@ public final class Runner<S, C, E> implements AutoCloseable {
     standby.setInDoubt(expected);
   }
 
-  /** Where a generation's entries are. */
-  public StoragePath logOf(long generation) {
-    return context.archive().layout().log(generation);
+  /** Where a generation's entries are: its log, and the twin that it may have. */
+  public List<StoragePath> logsOf(long generation) {
+    return context.archive().layout().logsOf(generation);
   }
 
   /**

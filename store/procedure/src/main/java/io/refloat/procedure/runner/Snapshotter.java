@@ -23,7 +23,6 @@ final class Snapshotter<S, C, E> implements AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(Snapshotter.class);
   private static final int BYTES_PER_RECORD = 512;
   private static final double LARGE_SNAPSHOT_BYTES = 64 << 20;
-  private static final Duration READ_WAIT = Duration.ofMillis(100);
 
   /** The first snapshot covers what we inherited. It waits, since a takeover is a busy time. */
   private static final Duration FIRST_AFTER = Duration.ofSeconds(10);
@@ -150,11 +149,8 @@ final class Snapshotter<S, C, E> implements AutoCloseable {
   private boolean catchUp(LogReplayer<S, C, E> replica) {
     long target = durableIndex;
     while (!closed && replica.position().index() < target) {
-      if (replica.read(READ_WAIT) == LogReplayer.Found.END) {
-        if (replica.generation() >= generation) {
-          return false;
-        }
-        replica.nextLog();
+      if (!replica.readTowards(generation)) {
+        return false;
       }
     }
     return !closed;

@@ -143,7 +143,7 @@ final class Standby<S, C, E> {
   private boolean follow(LogReplayer<S, C, E> replica) throws InterruptedException {
     long start = environment.nanos();
     // A snapshot or a lost takeover moves the replica too, and the read may fail.
-    position = replica.position();
+    position = replica.lastRead();
     // The rest is read after the fence. Looking for a dead writer would only wait for its rack.
     if (isKnownDead() && caughtUpWith == latest) {
       return true;
@@ -162,7 +162,7 @@ final class Standby<S, C, E> {
           && !replica.skipToSnapshot()
           && hasWaitedEnough(environment.since(start).dividedBy(BLIND_DISCOUNT));
     }
-    position = replica.position();
+    position = replica.lastRead();
     latest = Math.max(latest, replica.generation());
     return switch (found) {
       case PROGRESS -> {
@@ -174,6 +174,9 @@ final class Standby<S, C, E> {
       case PLEA -> !anotherHasClaimed() && hasWaitedEnough(environment.since(start));
       case NOTHING -> {
         caughtUpWith = replica.generation();
+        if (caughtUpWith < latest) {
+          replica.lookForEndInOtherLog();
+        }
         yield hasWaitedEnough(environment.since(start));
       }
       case END -> isVacant(replica);

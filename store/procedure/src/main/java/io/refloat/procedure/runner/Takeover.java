@@ -3,12 +3,15 @@ package io.refloat.procedure.runner;
 import io.refloat.procedure.log.LogReplayer;
 import io.refloat.procedure.log.ProcedureStore;
 import io.refloat.storage.LogWriter;
+import io.refloat.storage.Side;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StorageException.Reason;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.function.LongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,6 +20,9 @@ import org.slf4j.LoggerFactory;
  * Takes over in three steps: create the next generation's log, raise the counter to it, and fence
  * and read all earlier logs. The taker may die or pause anywhere. Its log exists before the counter
  * names it, so whoever comes next fences that too, and the taker can then never append.
+ *
+ * <p>Only the maker of a log makes its twin, and before it appends. So if a twin exists, fencing it
+ * stops the writer as well.
  */
 final class Takeover<S, C, E> {
   private static final Logger log = LoggerFactory.getLogger(Takeover.class);
@@ -64,25 +70,51 @@ final class Takeover<S, C, E> {
 
   private Optional<Claim<S, C, E>> claim(
       long generation, LogWriter writer, LogReplayer<S, C, E> replica) throws InterruptedException {
-    boolean won = false;
+    // An empty ledger may only be waiting for logs that cannot be read until they are fenced.
+    Optional<CompletableFuture<LogWriter>> twin =
+        replica.position().index() > 0 ? beginTwin(generation, replica) : Optional.empty();
+    Optional<Claim<S, C, E>> claim = Optional.empty();
     try {
-      won = raiseCounterTo(generation) && finishEarlierLogs(generation, replica);
+      if (raiseCounterTo(generation) && finishEarlierLogs(generation, replica)) {
+        twin = twin.or(() -> beginTwin(generation, replica));
+        LogWriter all = twin.isPresent() ? new TwinWriter(writer, await(twin.get())) : writer;
+        claim = Optional.of(new Claim<>(generation, all, replica.inherit()));
+      }
+      return claim;
     } finally {
-      if (!won) {
+      if (claim.isEmpty()) {
         writer.close();
+        twin.ifPresent(it -> it.thenAccept(LogWriter::close));
       }
     }
-    return won
-        ? Optional.of(new Claim<>(generation, writer, replica.ledger(), replica.position().index()))
-        : Optional.empty();
+  }
+
+  /** On a thread of its own, so that a takeover takes no longer for it. */
+  private Optional<CompletableFuture<LogWriter>> beginTwin(
+      long generation, LogReplayer<S, C, E> replica) {
+    if (!context.mayTwinLog(replica.ledger())) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        CompletableFuture.supplyAsync(
+            () -> archive.storage().createLog(archive.layout().twin(generation), Side.SECOND),
+            work -> context.environment().start("create-twin-log", work)));
+  }
+
+  private static LogWriter await(CompletableFuture<LogWriter> twin) throws InterruptedException {
+    try {
+      return twin.get();
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
+    }
   }
 
   private boolean finishEarlierLogs(long generation, LogReplayer<S, C, E> replica)
       throws InterruptedException {
     do {
       try {
-        replica.finishBefore(generation);
-        return replica.position().generation() < generation;
+        replica.finishBefore(generation, context.fence());
+        return replica.lastRead().generation() < generation;
       } catch (StorageException e) {
         log.warn(
             "Generation {} cannot yet fence and read the logs before it: {}",
@@ -96,7 +128,7 @@ final class Takeover<S, C, E> {
 
   private Optional<LogWriter> createLog(long generation) {
     try {
-      return Optional.of(archive.storage().createLog(archive.layout().log(generation)));
+      return Optional.of(archive.storage().createLog(archive.layout().log(generation), Side.FIRST));
     } catch (StorageException e) {
       if (e.reason() == Reason.ALREADY_EXISTS) {
         return Optional.empty();

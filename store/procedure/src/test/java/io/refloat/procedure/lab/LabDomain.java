@@ -12,10 +12,31 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Each note wakes itself as a key. Procedures are stored by number, so they may hold lambdas. */
 public final class LabDomain implements Domain<Lab, String, String> {
   private final List<Procedure<Lab, String, String>> procedures = new ArrayList<>();
+
+  private final Predicate<Lab> mayTwinLog;
+
+  public LabDomain() {
+    this(_ -> true);
+  }
+
+  private LabDomain(Predicate<Lab> mayTwinLog) {
+    this.mayTwinLog = mayTwinLog;
+  }
+
+  /** One that has a single log until that note is made. */
+  public static LabDomain twinningAfter(String note) {
+    return new LabDomain(lab -> lab.notes().contains(note));
+  }
+
+  @Override
+  public boolean mayTwinLog(Lab lab) {
+    return mayTwinLog.test(lab);
+  }
 
   @Override
   public Lab emptyState() {

@@ -27,7 +27,7 @@ final class Fleet {
 
   private final Simulation simulation;
   private final long snapshotEvery;
-  private final LabDomain domain = new LabDomain();
+  private final LabDomain domain;
 
   /** One process. */
   record Member(SimulatedNode node, MemoryStorage storage, Runner<Lab, String, String> runner) {
@@ -58,6 +58,11 @@ final class Fleet {
   }
 
   Fleet(Simulation simulation, long snapshotEvery) {
+    this(simulation, snapshotEvery, new LabDomain());
+  }
+
+  Fleet(Simulation simulation, long snapshotEvery, LabDomain domain) {
+    this.domain = domain;
     this.simulation = simulation;
     this.snapshotEvery = snapshotEvery;
     this.storage = new MemoryStorage(simulation.driver());
@@ -103,8 +108,9 @@ final class Fleet {
     return member;
   }
 
+  /** In both logs. */
   void damageEntry(long generation, long entry, UnaryOperator<byte[]> damage) {
-    storage.damageEntry(LAYOUT.log(generation), entry, damage);
+    LAYOUT.logsOf(generation).forEach(path -> storage.damageEntry(path, entry, damage));
   }
 
   void pass(Duration time) throws InterruptedException {

@@ -176,8 +176,8 @@ class SnapshotsTest {
           write(first, 50);
           first.node().kill();
           var original = new AtomicReference<byte[]>();
-          fleet.storage.damageEntry(
-              LAYOUT.log(1),
+          fleet.damageEntry(
+              1,
               25,
               bytes -> {
                 original.set(bytes);
@@ -187,7 +187,7 @@ class SnapshotsTest {
           assertRefusesToStart(fleet, "at entry 25");
           assertRefusesToStart(fleet, "checksum");
 
-          fleet.storage.damageEntry(LAYOUT.log(1), 25, _ -> original.get());
+          fleet.damageEntry(1, 25, _ -> original.get());
           assertThat(fleet.start("a").notes()).hasSize(51);
         });
   }
@@ -241,7 +241,7 @@ class SnapshotsTest {
             var fleet = new Fleet(simulation, NEVER);
             fleet.startActive("a").node().kill();
             fleet.startActive("a").node().kill();
-            fleet.storage.delete(LAYOUT.log(missing));
+            LAYOUT.logsOf(missing).forEach(fleet.storage::delete);
 
             assertRefusesToStart(fleet, LAYOUT.log(missing).name());
           });
@@ -351,10 +351,12 @@ class SnapshotsTest {
           Member standby = fleet.startStandby("b");
           standby.node().pause();
           first.node().kill();
-          fleet.startActive("a").node().kill();
+          Member second = fleet.startActive("a");
+          second.note("or else all of this log would be carried over to the next");
+          second.node().kill();
           fleet.startActive("a");
-          fleet.storage.delete(LAYOUT.log(2));
-          fleet.storage.fenceLog(LAYOUT.log(2));
+          LAYOUT.logsOf(2).forEach(fleet.storage::delete);
+          LAYOUT.logsOf(2).forEach(fleet.storage::fenceLog);
           standby.node().resume();
           fleet.pass(ofSeconds(1));
 
@@ -372,7 +374,7 @@ class SnapshotsTest {
           Faults vanish =
               (call, _) -> {
                 if (call == Call.ADVANCE_GENERATION) {
-                  fleet.storage.delete(LAYOUT.log(1));
+                  LAYOUT.logsOf(1).forEach(fleet.storage::delete);
                 }
                 return Fate.PROMPT;
               };

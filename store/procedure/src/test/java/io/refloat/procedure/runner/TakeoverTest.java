@@ -10,7 +10,6 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.refloat.knownbug.KnownBug;
 import io.refloat.procedure.NotActiveException;
 import io.refloat.procedure.lab.Lab;
 import io.refloat.procedure.lab.Script;
@@ -23,6 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -46,7 +46,7 @@ class TakeoverTest {
           var fleet = new Fleet(simulation);
           Member first = fleet.startActive("a");
           first.node().kill();
-          fleet.storage.createLog(first.runner().logOf(2));
+          fleet.storage.createLog(Fleet.LAYOUT.log(2));
 
           Member next = fleet.start("b");
 
@@ -190,23 +190,23 @@ class TakeoverTest {
   }
 
   /** This storage, like HDFS, cannot seal ahead of a fence to show whether that would help. */
-  @Test
-  @KnownBug(id = "CO8", failsWith = "whether any process is active")
-  void aStandbyThatCanNeverReadTheLogLeavesTheActiveProcessAlone() {
+  @ParameterizedTest
+  @ValueSource(strings = {"procedures/log/", "procedures/twin/"})
+  void aStandbyThatCanNeverReadOneLogLeavesTheActiveProcessAlone(String folder) {
     Simulation.run(
         1,
         simulation -> {
           var fleet = new Fleet(simulation);
           Member first = fleet.startActive("a");
-          Faults unreadable = Faults.on(Call.READ_LOG, "", new Fate.Refuse());
+          Faults unreadable = Faults.on(Call.READ_LOG, folder, new Fate.Refuse());
           first.storage().inject(unreadable);
           Member blind = fleet.start("b", _ -> unreadable);
 
           fleet.pass(ofMinutes(2));
 
-          assertThat(first.isActive() || blind.isActive())
-              .as("whether any process is active")
-              .isTrue();
+          assertThat(first.isActive()).isTrue();
+          first.node().kill();
+          assertThat(blind.notes()).containsExactly("by a");
         });
   }
 
@@ -366,7 +366,7 @@ class TakeoverTest {
         simulation -> {
           var fleet = new Fleet(simulation, 5);
           Member first = fleet.startActive("a");
-          var reached = new AtomicBoolean();
+          var stallsLeft = new AtomicInteger(call == Call.FENCE ? 2 : 1); // of the log and its twin
           var minute = Duration.ofMinutes(1);
           var stall =
               beforeTheCall
@@ -375,9 +375,11 @@ class TakeoverTest {
           Member sleeper =
               fleet.start(
                   "sleeper",
-                  _ -> (made, _) -> made == call && !reached.getAndSet(true) ? stall : Fate.PROMPT);
+                  _ ->
+                      (made, _) ->
+                          made == call && stallsLeft.getAndDecrement() > 0 ? stall : Fate.PROMPT);
           first.node().kill();
-          simulation.await("the sleeper gets there", ofSeconds(5), reached::get);
+          simulation.await("the sleeper gets there", ofSeconds(5), () -> stallsLeft.get() <= 0);
 
           Member second = fleet.start("b");
           simulation.await("another takes over", ofSeconds(4), second::isActive);

@@ -69,6 +69,7 @@ public final class SimulatedRun {
   /** Snapshots, undo, range deletes, loads and backups, for which no old cluster is ready. */
   private static final int SEEDS_PER_TRIALS = 3 * SEEDS_PER_OLD_CLUSTER;
 
+  private static final int SEEDS_PER_LOSS_OF_STATE = 3;
   private static final int SEEDS_PER_FULL_STORAGE = 4;
   private static final int SEEDS_PER_CLOCKS_SET_BACK = 4;
 
@@ -268,6 +269,10 @@ public final class SimulatedRun {
     }
     store.wiretap.onClose(plan.table(), mischief::ambush);
     store.wiretap.onInheritance(mischief::ambushRecovery);
+    var losses = new SplittableRandom(~seed);
+    if (losses.nextInt(SEEDS_PER_LOSS_OF_STATE) == 0) {
+      new StateLosses(store, mischief, losses).strikeWithin(FAULTS_FOR);
+    }
     var stalker = new Stalker(store, mischief);
     int faults = mischief.run(FAULTS_FOR);
     load.excuseOutages(new Window(from, load.now()));

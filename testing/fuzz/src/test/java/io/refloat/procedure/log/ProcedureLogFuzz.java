@@ -55,7 +55,7 @@ public final class ProcedureLogFuzz implements FuzzTarget {
       }
     }
     return batches.stream()
-        .map(it -> new ProcedureLogEntry(0, "w", false, ByteBuffer.wrap(it)).encode())
+        .map(it -> new ProcedureLogEntry(0, "w", false, null, false, ByteBuffer.wrap(it)).encode())
         .toList();
   }
 }

@@ -45,6 +45,10 @@ final class FileNodeHost extends StorageHost {
     return tamperings;
   }
 
+  Path folder() {
+    return settings.folder();
+  }
+
   Path pathOf(SegmentId segment) {
     return settings.pathOf(segment);
   }

@@ -4,6 +4,7 @@ import io.refloat.client.ClientOptions;
 import io.refloat.client.RefloatClient;
 import io.refloat.coordinator.Coordinator;
 import io.refloat.coordinator.CoordinatorSettings;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Timeouts;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.files.CatalogStatus;
@@ -59,17 +60,30 @@ public final class StoreOnFileService implements Closeable {
       Path scratch,
       int fileNodes,
       Duration wait) {
+    this(simulation, timeouts, snapshotEvery, scratch, fileNodes, wait, ClusterVersion.NEWEST);
+  }
+
+  /** The same, for a cluster that begins at that version. */
+  StoreOnFileService(
+      Simulation simulation,
+      Timeouts timeouts,
+      long snapshotEvery,
+      Path scratch,
+      int fileNodes,
+      Duration wait,
+      ClusterVersion firstVersion) {
     this.simulation = simulation;
     this.scratch = scratch;
     var knobs =
         new FileServiceKnobs(
             RACKS, fileNodes, 3, Duration.ofMillis(1), wait, Duration.ZERO, 1, timeouts);
-    files = new SimulatedFileService(simulation, knobs, scratch);
+    files = new SimulatedFileService(simulation, knobs, scratch, firstVersion);
     for (Address address : COORDINATORS) {
       var settings =
           CoordinatorSettings.of(address.host(), address.host(), address)
               .withTimeouts(timeouts)
-              .withSnapshotEvery(snapshotEvery);
+              .withSnapshotEvery(snapshotEvery)
+              .withFirstVersion(firstVersion);
       add(
           address.host(),
           address.host(),

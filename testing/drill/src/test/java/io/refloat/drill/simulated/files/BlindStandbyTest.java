@@ -10,6 +10,7 @@ import io.refloat.client.ClientOptions;
 import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Timeouts;
 import io.refloat.simulation.Simulation;
 import java.nio.file.Path;
@@ -20,6 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * All file nodes of the coordinators' current segment go for good, before the standby has read it.
+ * The cluster's version allows no twin.
  */
 class BlindStandbyTest {
   @TempDir Path scratch;
@@ -32,7 +34,13 @@ class BlindStandbyTest {
         simulation -> {
           try (var store =
               new StoreOnFileService(
-                  simulation, Timeouts.DEFAULT, 100_000, scratch, 8, SECOND.multipliedBy(90))) {
+                  simulation,
+                  Timeouts.DEFAULT,
+                  100_000,
+                  scratch,
+                  8,
+                  SECOND.multipliedBy(90),
+                  ClusterVersion.OLDEST_RUNNING)) {
             store.start();
             store.kill("coordinator-2");
             RefloatClient client = store.connect(ClientOptions.DEFAULT);

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.refloat.client.ClientOptions;
 import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Timeouts;
 import io.refloat.simulation.Simulation;
 import java.nio.file.Path;
@@ -17,7 +18,10 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The only coordinator loses its servers while storage still waits for the start of its log. */
+/**
+ * The only coordinator loses its servers while storage still waits for the start of its log. The
+ * cluster's version allows no twin.
+ */
 class ResignationTest {
   @TempDir Path scratch;
 
@@ -28,7 +32,13 @@ class ResignationTest {
         simulation -> {
           try (var store =
               new StoreOnFileService(
-                  simulation, Timeouts.DEFAULT, 100_000, scratch, 12, SECOND.multipliedBy(90))) {
+                  simulation,
+                  Timeouts.DEFAULT,
+                  100_000,
+                  scratch,
+                  12,
+                  SECOND.multipliedBy(90),
+                  ClusterVersion.OLDEST_RUNNING)) {
             store.start();
             store.kill("coordinator-2");
             store

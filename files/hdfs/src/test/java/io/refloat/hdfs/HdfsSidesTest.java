@@ -1,0 +1,66 @@
+package io.refloat.hdfs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.refloat.storage.FileWriter;
+import io.refloat.storage.LogWriter;
+import io.refloat.storage.SharedStorage;
+import io.refloat.storage.Side;
+import io.refloat.storage.StoragePath;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.hadoop.hdfs.DFSClient;
+import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
+import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
+import org.apache.hadoop.hdfs.protocol.LocatedBlock;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class HdfsSidesTest {
+  @Test
+  void logsAndFilesOfTwoSidesShareNoDataNodeAndSpanEveryRack(@TempDir Path disks)
+      throws IOException {
+    try (var hdfs = new TestHdfs(disks, List.of("a1", "a2", "b1", "b2", "c1", "c2"), Map.of());
+        DFSClient client = hdfs.hadoopClient();
+        SharedStorage storage = hdfs.connect()) {
+      var holders = new ArrayList<Set<DatanodeInfo>>();
+      for (Side side : List.of(Side.FIRST, Side.SECOND)) {
+        try (LogWriter log = storage.createLog(new StoragePath(side + "-log"), side);
+            FileWriter file = storage.createFile(new StoragePath(side + "-file"), side)) {
+          log.append(new byte[1]).join();
+          file.write(ByteBuffer.allocate(1));
+          file.commit();
+          holders.add(holdersUnder(client, "/store", side.name()));
+        }
+      }
+
+      assertThat(holders.getFirst()).hasSize(3).doesNotContainAnyElementsOf(holders.getLast());
+      assertThat(holders.getLast().stream().map(DatanodeInfo::getNetworkLocation).distinct())
+          .hasSize(3);
+    }
+  }
+
+  /** Of the files whose paths have {@code word}. */
+  private static Set<DatanodeInfo> holdersUnder(DFSClient client, String folder, String word)
+      throws IOException {
+    var holders = new HashSet<DatanodeInfo>();
+    for (HdfsFileStatus entry :
+        client.listPaths(folder, HdfsFileStatus.EMPTY_NAME).getPartialListing()) {
+      String path = entry.getFullName(folder);
+      if (entry.isDirectory()) {
+        holders.addAll(holdersUnder(client, path, word));
+      } else if (path.contains(word)) {
+        for (LocatedBlock block : client.getLocatedBlocks(path, 0).getLocatedBlocks()) {
+          holders.addAll(List.of(block.getLocations()));
+        }
+      }
+    }
+    return holders;
+  }
+}

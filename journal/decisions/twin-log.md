@@ -1,0 +1,75 @@
+# The procedure log is written twice
+
+## The problem
+
+Only the coordinators' state says which files make up each shard. Data files cannot rebuild it: range deletes, clones and the order of loads exist only as references. Two snapshots were kept, with the log from the older one, so each entry of the log lay on three disks and nowhere else.
+Three bugs came of that: [N6](../bugs/lost-procedure-log-went-unnoticed.md), [CO8](../bugs/blind-standby-defeats-the-rescue.md) and [OT16](../bugs/resignation-drops-the-only-state.md). Each fix relied on one process staying alive with the state in its memory. Three lost disks cost any other file's rows. Here they cost every table.
+
+## Options
+
+The first design wrote each entry to a twin, and then to the log. A taker needed only one of them, its first entry said where the last term had ended, and a reader that had read further reloaded its state. Thinking it through for the model showed three faults.
+
+- It puts a second sync after the first, in every commit of a recovery.
+- A taker that has only the twin adopts entries that the log lacks, and acts on them. They then lie on three disks again.
+- An index does not say where a term ended. A taker may write its first entry to one log and die. The next sees only the other, reads the term before anew, and finds it longer by one. Two different entries then have the same index, and both seem to follow on.
+
+| option | verdict |
+|---|---|
+| One after the other, as above | Not built. Its cure for the second and third faults is what makes it safe to write both at once |
+| Both at once, and a taker keeps the shorter | It must then hear both, which is the case that the twin is for |
+| Both at once, and a reader that went too far reloads | A reload takes seconds at full size, just when a standby is wanted |
+| Both at once. Readers hold back what is not known to count, and a taker writes it again | Chosen. It is how Paxos treats a new leader's open slots, with both logs as the quorum for a write and either as that for a read |
+| Six copies of one log | It changes sealing, spares and repair in the file service, and HDFS would need its own change |
+
+## The protocol
+
+Each entry has a *commit mark*: how many entries both logs had when it was sent. A reader applies only what a mark covers, so it is at most a heartbeat behind, and never takes anything back.
+A taker fences both logs, and reads one that it has fenced to its end. It carries over what is still held back, which is usually one entry and seldom over five. Carried entries replace nothing in a reader until the generation's first new entry follows them, and count only with it.
+
+The taker waits up to a third of the limit on a takeover for the slower fence, and reads the longer log. The model does not need that. It means that [old disks](../bugs/two-old-disks-look-like-a-shorter-log.md) must now take both logs back before a record is lost.
+
+**A wrong guess.** I first thought that running indexes would still show any gap, as they had with one log. They do not. A stale standby can hold back two surplus entries of generation 1, take generation 2's dropped and reused name for an empty log, and find that generation 3 follows on exactly. It would apply the surplus. So a mark also names a generation whose logs both have its last entry, and the reader must have that entry from there or later.
+
+## The model
+
+`store/procedure/src/test/spin/twin.pml` has three generations with rival takers, either fence, a standby that changes logs at will, and a restart that finds any one log of each generation. It has 4.1 million states, and takes about 15 s. It catches each of these mistakes:
+
+| mistake | what breaks |
+|---|---|
+| `ONE_LOG_ACKNOWLEDGES` | A restart lacks an entry that counted |
+| `READ_BEFORE_THE_FENCE` | Two entries count at one index |
+| `APPLY_WHAT_ONE_LOG_HAS` | A standby applies a surplus entry |
+| `SURPLUS_IS_NOT_CARRIED_OVER` | A reader with the other log meets a gap |
+| `HELD_BACK_ENTRIES_ARE_DROPPED` | A taker forgets an entry that counted |
+| `CARRIED_ENTRIES_REPLACE_AT_ONCE` | A taker that dies among them cuts off the rest |
+| `CARRIED_ENTRIES_COUNT_ALONE` | What counted is lost with a generation that has no new entry |
+| `INDEXES_ALONE_SHOW_A_GAP` | The wrong guess above |
+
+Its first run found a violation in the sound design. That was the model's own: a loop's counter was declared `hidden`, and the violation went with that word. The model leaves out snapshots, and the twin's creation.
+
+## Keeping them apart
+
+| option | verdict |
+|---|---|
+| Each new segment avoids the other log's nodes | A log has a successor and up to four refuges ready. Small clusters have too few nodes to avoid them all, and the two writers would have to agree |
+| Sides by a hash of the name | Stable, but six nodes can fall five to one |
+| Sides by turns, in the order of rack and name | Chosen. It needs no state, and each side has a share of every rack |
+
+On the file service a writer takes a copyset that lies on its side, or else one that mostly does, or else any nodes with the side as the last tie-break. So repair has no reason to move it, and the two logs never have the same three nodes. With three nodes they share all, and nothing fails. On HDFS the side's DataNodes are passed as favoured nodes.
+A side is a wish. Repair does not know of it, an unhealthy node overrides it, and a new node shifts the turns. In each case the two can come to share their nodes until the next two snapshots.
+
+Snapshots take turns between the sides, and a reader passes over one that is out of reach. It must not conclude from that that the log is damaged, so it waits if no other leads on.
+
+## Beginning the twin
+
+A generation has a twin for all of its life or not at all. To begin one in the middle, an empty twin could not be told from one that the writer does not use yet, and fencing it would stop nobody. So a coordinator hands over once when the cluster is finalized to version 11. A new cluster has a twin from its first generation.
+
+Only the process that made a generation's log makes its twin, since otherwise a rival that writes one log could own the other. It does so beside the fences, so a takeover does not wait for it.
+
+## Tests
+
+`TwinLogTest` has a directed case for each rule, and `LostProcedureLogTest` destroys the file nodes of either log with both coordinators. One seed in three of the main simulation loses every copy of the logs or of the twins three times, often with the active coordinator, and one snapshot (`StateLosses`).
+
+## Cost
+
+Twice the appends and the room for the procedure log. A commit waits for the slower of two appends, and a takeover for the slower of two fences.

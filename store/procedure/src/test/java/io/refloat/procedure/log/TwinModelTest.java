@@ -1,0 +1,5 @@
+package io.refloat.procedure.log;
+
+import io.refloat.storage.SpinModels;
+
+class TwinModelTest extends SpinModels {}
