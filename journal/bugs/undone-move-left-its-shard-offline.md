@@ -41,5 +41,20 @@ Heartbeats and reports now name the generation that they are meant for, and a la
 
 **Purges.** A discard now says whether its table is being dropped. The server repeats that, and the coordinator drops the table again (`aTableWhosePurgeWasUndoneIsGoneOrServes`). All four tests were seen to fail.
 
-**What is left.** These are not mended: a lost open whose new owner has died too, or has too many files for one message, and a table whose creation is lost. A shard stays offline until its server restarts if a truncation on full disks had discarded it, or if its purge was lost while another operation holds the table.
-`aTableWhoseTruncationOnFullDisksWasUndoneServes` and `alsoIfAnotherOperationThenHoldsIt` show those two, and are expected to fail. The first cures itself if the empty table has opened on the same server, which is then evicted for its lost open.
+**Shards that their server denies.** A shard stayed offline until its server restarted if a truncation on full disks had discarded it, or if its purge was lost while another operation held the table. So did one whose move was lost with its new owner, and nothing said why.
+Ten seconds into a term, or when mending ends, `DeniedShards` now asks each inherited server about the epochs that the state has open there. The server says which it lacks, and which of those it discarded.
+
+| option | verdict |
+|---|---|
+| Evict any server that keeps denying a shard | The study's cure. After a lost move it would turn a refusal into a stale answer, with nothing listed |
+| Judge by the loads in heartbeats | An empty list is not sent, and a late one lacks new shards, so it needs a limit on time that can be wrong. A question that is asked after the open cannot be |
+| Ask in every term, once | Chosen. Only a takeover can lose records. It costs one call to each server |
+
+I first thought that an eviction undoes a discard whole. It does not: the purged table came back without its unflushed row, and `alsoIfAnotherOperationThenHoldsIt` caught that. So a lost purge is now repeated as soon as the table's locks are free, and nobody is evicted meanwhile.
+A lost truncation is not repeated, since shards that it had not reached may have taken writes since. Its discard is listed as `assignments/discarded-EPOCH`, and leads to an eviction at once. Only rows that were to be deleted are missing.
+A close is listed as `assignments/after-EPOCH`, and the eviction waits for `lost abandon`. A server remembers its last 4,096 discards, and one that it has forgotten is treated as a close.
+`aTableWhoseTruncationOnFullDisksWasUndoneServes` and `alsoIfAnotherOperationThenHoldsIt` were expected failures, and now pass. `thatShardIsRefusedAndListedUntilTheLossIsGivenUp` covers the close, across a further takeover.
+
+From version 11 all of this needs [both the log and its twin](../decisions/twin-log.md) to go back in time, and the tests take both back.
+
+**What is left.** These are not mended: a lost open whose new owner has died too, or has too many files for one message, and a table whose creation is lost. The writes since such an open are lost when the operator gives them up. `anUndoneMoveKeepsEveryWriteThoughItsNewOwnerDiesToo` is the expected failure.

@@ -19,6 +19,7 @@ public enum DeathCause {
   LOSES_LARGE_PACKETS("its link loses large packets"),
   NOT_JOINED("never finished joining"),
   UNRECORDED_SHARD("has a shard whose assignment was lost"),
+  DENIED_SHARD("lacks a shard whose close was lost"),
   STARVED("gets too little processor time");
 
   /** As the procedure log records it, and as an operator reads it. */

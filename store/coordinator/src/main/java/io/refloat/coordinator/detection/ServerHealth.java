@@ -157,7 +157,8 @@ final class ServerHealth {
               ? NEVER
               : Math.max(closingSince.firstEntry().getValue(), lastClosedInOrder) + late;
       case NOT_JOINED -> joining ? lastHeartbeat : NEVER;
-      case PROCESS_GONE, INTERNAL_ERROR, RESIGNED, REPLACED, UNRECORDED_SHARD -> NEVER;
+      case PROCESS_GONE, INTERNAL_ERROR, RESIGNED, REPLACED, UNRECORDED_SHARD, DENIED_SHARD ->
+          NEVER;
     };
   }
 }

@@ -45,6 +45,7 @@ import java.util.concurrent.CompletableFuture;
 public final class LostAssignments {
   private final Term term;
   private final StrayOpens strays;
+  private final DeniedShards denied;
   private final Set<IncarnationId> unheard = new HashSet<>();
   private final CompletableFuture<Boolean> rollCall = new CompletableFuture<>();
 
@@ -53,6 +54,9 @@ public final class LostAssignments {
 
   /** They are kept back, since the rows may have gone to the children of a lost split or merge. */
   private final Map<ShardId, HandoverReport> lostCloses = new LinkedHashMap<>();
+
+  /** Discards for a drop that is lost, and cannot be repeated yet. */
+  private final Map<ShardId, HandoverReport> lostDrops = new LinkedHashMap<>();
 
   /** The operations that were waiting for a flush when this term began. */
   private final Set<Long> inheritedFlushes = new HashSet<>();
@@ -67,6 +71,7 @@ public final class LostAssignments {
 
   public LostAssignments(Term term, Evictions evictions) {
     this.strays = new StrayOpens(term, evictions);
+    this.denied = new DeniedShards(term, evictions);
     this.term = term;
   }
 
@@ -83,6 +88,7 @@ public final class LostAssignments {
     for (ServerState server : state.servers().latest()) {
       if (server.stage() == ServerState.Stage.LIVE) {
         unheard.add(server.incarnation());
+        denied.inherit(server.incarnation());
         ask(server);
       }
     }
@@ -163,13 +169,28 @@ public final class LostAssignments {
       Transaction<ClusterState, ClusterChange, Effect> transaction,
       IncarnationId server,
       HandoverReport close) {
+    if (stillOpen(transaction.state(), close).filter(it -> it.server().equals(server)).isPresent()
+        && !dropAgain(transaction, close)) {
+      lostDrops.put(close.shard(), close);
+    }
+  }
+
+  /** False if it must wait. Behind other operations, the name might come to be another table's. */
+  private static boolean dropAgain(
+      Transaction<ClusterState, ClusterChange, Effect> transaction, HandoverReport close) {
     ClusterState state = transaction.state();
-    stillOpen(state, close)
-        .filter(shard -> shard.server().equals(server))
-        .map(shard -> new DropTable(state.table(shard.table()).name()))
-        // Behind other operations, the name might come to be another table's.
-        .filter(drop -> transaction.areFree(drop.locks(state)))
-        .ifPresent(drop -> transaction.runNow(transaction.submit(drop)));
+    DropTable drop =
+        stillOpen(state, close)
+            .map(it -> new DropTable(state.table(it.table()).name()))
+            .orElse(null);
+    if (drop == null) {
+      return true;
+    }
+    boolean mayRun = transaction.areFree(drop.locks(state));
+    if (mayRun) {
+      transaction.runNow(transaction.submit(drop));
+    }
+    return mayRun;
   }
 
   /** False if the server is to tell of it again, before it reports anything of that epoch. */
@@ -235,6 +256,11 @@ public final class LostAssignments {
     }
     if (!isMending) {
       strays.evictRivals(transaction);
+    }
+    lostDrops.values().removeIf(close -> dropAgain(transaction, close));
+    // By then the servers have repeated what they did last, and a recovery's busy time is over.
+    if (!holdsBack() && lostDrops.isEmpty() && hasPassed(term.timeouts().giveUp(), beganNanos)) {
+      denied.tick(transaction);
     }
   }
 

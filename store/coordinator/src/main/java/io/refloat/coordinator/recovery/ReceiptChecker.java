@@ -182,8 +182,7 @@ public final class ReceiptChecker {
   }
 
   /** Returns whether the loss is still to be accepted. */
-  private static boolean report(
-      Transaction<ClusterState, ClusterChange, Effect> transaction, String path) {
+  static boolean report(Transaction<ClusterState, ClusterChange, Effect> transaction, String path) {
     ClusterHistory history = transaction.state().history();
     if (history.losses().contains(new ReportedLoss(path, true))) {
       return false;

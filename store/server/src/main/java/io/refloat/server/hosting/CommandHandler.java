@@ -2,6 +2,7 @@ package io.refloat.server.hosting;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.EvictingQueue;
 import io.refloat.environment.Deadline;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.DraftedOpens;
@@ -22,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -40,6 +42,9 @@ public final class CommandHandler {
   /** Many appends long. The coordinator asks again if it was not enough. */
   private static final Duration LAST_WRITES_WAIT = Duration.ofMillis(500);
 
+  /** For a coordinator whose log has lost its last second. */
+  private static final int DISCARDS_REMEMBERED = 4096;
+
   private final HostedShards shards;
   private final HostingContext host;
   private final ShardOpener opener;
@@ -50,6 +55,7 @@ public final class CommandHandler {
   // Guarded by this.
   private final NavigableSet<Long> closedEpochs = new TreeSet<>();
   private final NavigableSet<Long> discardedEpochs = new TreeSet<>();
+  private final Queue<Long> lastDiscarded = EvictingQueue.create(DISCARDS_REMEMBERED);
   private long opensSettledBelow;
 
   public CommandHandler(
@@ -89,7 +95,17 @@ public final class CommandHandler {
       }
       reply.addResults(result);
     }
+    if (request.getOpenEpochsCount() > 0) {
+      deny(request.getOpenEpochsList(), reply);
+    }
     return reply.build();
+  }
+
+  private synchronized void deny(List<Long> openEpochs, CommandReply.Builder reply) {
+    var lacking = new TreeSet<>(openEpochs);
+    shards.all().forEach(shard -> lacking.remove(shard.epoch().value()));
+    lastDiscarded.stream().filter(lacking::remove).forEach(reply::addDiscardedEpochs);
+    reply.addAllClosedEpochs(lacking);
   }
 
   /** A table counts as closed to writes only once those that were let in before have ended. */
@@ -284,6 +300,7 @@ public final class CommandHandler {
     HostedShard shard = addressedBy(command);
     if (shard != null) {
       discardedEpochs.add(command.getEpoch());
+      lastDiscarded.add(command.getEpoch());
       shard.abandon("the shard has been discarded");
       shards.remove(shard);
       if (command.getClose().getWithTable()) {

@@ -28,6 +28,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
@@ -61,9 +62,11 @@ class StoreOnOldDisksTest {
                     .getIncarnation();
             simulation.driver().sleep(SECOND);
 
-            SegmentId segment =
-                segmentInUse(store, procedureLog ? "procedures/" : StorageLayout.serverLog(owner));
-            FileNodeHost whole = cutPowerAndEmptyTwoCopies(store, segment);
+            List<SegmentId> segments =
+                procedureLog
+                    ? segmentsOfTheProcedureLog(store)
+                    : List.of(segmentInUse(store, StorageLayout.serverLog(owner)));
+            FileNodeHost whole = cutPowerAndEmptyTwoCopies(store, segments);
             assertThatThrownBy(() -> client.table("t").get("row"))
                 .isInstanceOf(RefloatException.class);
 
@@ -457,6 +460,30 @@ class StoreOnOldDisksTest {
   }
 
   @Test
+  void thatShardIsRefusedAndListedUntilTheLossIsGivenUp() {
+    withATable(
+        1,
+        (simulation, store, client) -> {
+          String next = ownerOfTheShard(client).equals("server-1") ? "server-2" : "server-1";
+          loseTheRecordsOf(
+              () -> {
+                client.admin().run(OperationRequest.moveShard("t", key("a"), next));
+                store.host(next).process().pause(); // for good
+              },
+              simulation,
+              store,
+              client);
+          restartCoordinators(store);
+
+          RefloatClient other = store.connect(ClientOptions.DEFAULT);
+          assertThatThrownBy(() -> other.table("t").get("old"))
+              .isInstanceOf(RefloatException.class);
+          abandonTheOnlyLoss(simulation, other, "assignments/after-");
+          assertThat(other.table("t").get("old")).isPresent();
+        });
+  }
+
+  @Test
   void aTableWhosePurgeWasUndoneIsGoneOrServes() {
     withATable(
         1,
@@ -470,7 +497,6 @@ class StoreOnOldDisksTest {
   }
 
   @Test
-  @KnownBug(id = "K34", failsWith = "the shard is not served here")
   void alsoIfAnotherOperationThenHoldsIt() {
     withATable(
         1,
@@ -497,7 +523,6 @@ class StoreOnOldDisksTest {
   }
 
   @Test
-  @KnownBug(id = "K34", failsWith = "the shard is not served here")
   void aTableWhoseTruncationOnFullDisksWasUndoneServes() {
     withATable(
         1,
@@ -555,16 +580,18 @@ class StoreOnOldDisksTest {
     withATable(
         1,
         (simulation, store, client) -> {
-          SegmentId segment = segmentInUse(store, "procedures/");
+          List<SegmentId> segments = segmentsOfTheProcedureLog(store);
           if (ofAnEarlierTerm) {
             restartCoordinators(store);
           }
           client.admin().run(OperationRequest.flushTable("t"));
-          for (FileNodeHost node : holdersOf(store, segment)) {
-            node.kill();
-            node.durability.writeBack();
-            Files.delete(node.pathOf(segment));
-            node.start();
+          for (SegmentId segment : segments) {
+            for (FileNodeHost node : holdersOf(store, segment)) {
+              node.kill();
+              node.durability.writeBack();
+              Files.delete(node.pathOf(segment));
+              node.start();
+            }
           }
           var violations = new ArrayList<String>();
           for (int i = 0; i < 180; i++) {
@@ -612,7 +639,7 @@ class StoreOnOldDisksTest {
   }
 
   /**
-   * The client and the coordinators end, and the procedure log's copies go back. Servers run on.
+   * The client and the coordinators end, and the copies of both their logs go back. Servers run on.
    */
   private static void loseTheRecordsOf(
       OperationRequest operation,
@@ -626,25 +653,37 @@ class StoreOnOldDisksTest {
   private static void loseTheRecordsOf(
       Runnable work, Simulation simulation, StoreOnFileService store, RefloatClient client)
       throws IOException, InterruptedException {
-    SegmentId segment = segmentInUse(store, "procedures/");
+    List<SegmentId> segments = segmentsOfTheProcedureLog(store);
     holdLengthsBack(store);
-    var copies = new LinkedHashMap<FileNodeHost, byte[]>();
-    for (FileNodeHost node : holdersOf(store, segment)) {
-      node.durability.writeBack();
-      copies.put(node, Files.readAllBytes(node.pathOf(segment)));
+    var holders = new LinkedHashSet<FileNodeHost>();
+    var copies = new LinkedHashMap<Path, byte[]>();
+    for (SegmentId segment : segments) {
+      for (FileNodeHost node : holdersOf(store, segment)) {
+        node.durability.writeBack();
+        holders.add(node);
+        copies.put(node.pathOf(segment), Files.readAllBytes(node.pathOf(segment)));
+        // A node whose heartbeat is late saves the lengths that it knows, which would show the
+        // loss.
+        for (String name : List.of("acknowledged", "acknowledged-2")) {
+          Path saved = node.folder().resolve(name);
+          copies.put(saved, Files.exists(saved) ? Files.readAllBytes(saved) : new byte[0]);
+        }
+      }
     }
     work.run();
     client.close();
     for (String rack : StoreOnFileService.COORDINATOR_RACKS) {
       store.kill(rack);
     }
+    for (FileNodeHost node : holders) {
+      node.kill();
+      node.durability.writeBack();
+    }
     for (var copy : copies.entrySet()) {
-      copy.getKey().kill();
-      copy.getKey().durability.writeBack();
-      Files.write(copy.getKey().pathOf(segment), copy.getValue());
+      Files.write(copy.getKey(), copy.getValue());
     }
     simulation.links().heal();
-    copies.keySet().forEach(FileNodeHost::start);
+    holders.forEach(FileNodeHost::start);
     StoreOnFileService.COORDINATOR_RACKS.forEach(store::restart);
     simulation.driver().sleep(SECOND.multipliedBy(40));
   }
@@ -716,18 +755,29 @@ class StoreOnOldDisksTest {
     return racks;
   }
 
-  /** Starts everything again but the node with the third copy, which it returns. */
-  private static FileNodeHost cutPowerAndEmptyTwoCopies(StoreOnFileService store, SegmentId segment)
-      throws IOException {
-    List<FileNodeHost> holders = holdersOf(store, segment);
-    assertThat(holders).hasSize(3);
+  /** Starts everything again but the node with the third copy of each, which it returns. */
+  private static FileNodeHost cutPowerAndEmptyTwoCopies(
+      StoreOnFileService store, List<SegmentId> segments) throws IOException {
+    var common = new ArrayList<>(store.files().fileNodes);
+    segments.forEach(segment -> common.retainAll(holdersOf(store, segment)));
+    FileNodeHost whole = common.getLast();
     List<String> racks = killEverything(store);
-    for (FileNodeHost node : holders.subList(0, 2)) {
-      Files.write(node.pathOf(segment), new byte[0]);
+    for (SegmentId segment : segments) {
+      List<FileNodeHost> holders = holdersOf(store, segment);
+      assertThat(holders).hasSize(3);
+      for (FileNodeHost node : holders) {
+        if (!node.equals(whole)) {
+          Files.write(node.pathOf(segment), new byte[0]);
+        }
+      }
     }
     racks.forEach(store::restart);
-    holders.getLast().kill();
-    return holders.getLast();
+    whole.kill();
+    return whole;
+  }
+
+  private static List<SegmentId> segmentsOfTheProcedureLog(StoreOnFileService store) {
+    return List.of(segmentInUse(store, "procedures/log/"), segmentInUse(store, "procedures/twin/"));
   }
 
   static SegmentId segmentInUse(StoreOnFileService store, String prefix) {
