@@ -35,8 +35,8 @@ Nothing tied the two sides together. The salvage relied on repair's wait being l
 
 An independent study proposed to wait two leases, and to refuse unless nodes that predate the cut could store a write. Writing that down as `lease.pml` showed that it is not enough, since the lease was renewed by anybody who answered:
 
-- A writer that reaches the catalog, but not the other file nodes, was renewed for ever. So was one that reaches those nodes, but not the catalog.
-- A lapse was only a pause. An idle writer whose link to the catalog came back was renewed, and wrote on to copies whose tokens nobody had destroyed.
+- A writer that reaches the other file nodes, but not the catalog, was renewed for ever. So was one that reaches only the catalog.
+- A lapse was only a pause. An idle writer that reached those nodes again was renewed, and wrote on to copies whose tokens nobody had destroyed.
 
 ## The second fix
 
@@ -56,7 +56,8 @@ If the nodes that were told could not store a write, the order is refused, and `
 | Nodes that hear the catalog renew nobody | Not built. It needs a bound on how recently, on both sides |
 | **A counter in replies that are sent anyway** | Chosen. Each writer makes one call for each log that is given up in this way |
 
-**Tests.** The model has six planted mistakes, one for each rule. `CutOffWriterTest` has five kinds of cut with a wait of 2 s, and both refusals. `AbandonCutOffServerTest` has a whole store. Each rule in the code was taken out, and a case failed.
+**Tests.** The model has six planted mistakes, one for each rule. `CutOffWriterTest` has five kinds of cut with a wait of 2 s, and both refusals. `AbandonCutOffServerTest` has a whole store. The wait, the nodes' counter, the rule on a lapse and that on new nodes were each taken out, and a case failed for each.
+With the catalog's rule taken out, the writer that reaches the catalog still stopped, probably because it tries to register a spare in place of its dead nodes. So only the model shows the need for that rule, and we kept it, since nothing promises that attempt.
 Our first draft of the test with added nodes was wrong: a reply that the catalog was holding at the cut told the writer of them, so it stopped though the order was refused.
 
 **Cost.** Such an order takes 60 s more. It needs the option if nearly all other file nodes have been down since the segment began, or if that was before version 11. The store does not use the fact that a server of the same name has joined since, because that may be a replacement.
