@@ -1,6 +1,6 @@
 # Tries with a fixed time never ended on slow disks and links
 
-Id: SR2, SR3, ST5, ST15. Status: fixed.
+Id: SR2, SR3, ST5, ST15. Status: fixed, but for the time that SR2 takes.
 
 Found by: independent tests of the file service and of slow disks and links, at `67bf8071`.
 
@@ -37,3 +37,28 @@ To double a shared limit after each timeout was rejected for calls, since a lost
 ## What it cost
 
 A seal whose only source hangs now takes up to 30 s to fail, unless that node is found dead first. A copy that rots just after a slow survey is believed for 10 s more than the survey took.
+
+## SR2 still takes over a minute
+
+The seal now ends, but the tester's program was run again and had shards offline for 76 s. One more run on real processes, on four cores of a busy machine, gave 68 s. The round trip between the two racks that were left was 1.4 s, and the nodes used 0.84 cores. Its logs give these times.
+
+| seconds after the kill | what ended |
+|---|---|
+| 9 | The catalog has a leader |
+| 15 | Both standbys decide to take over |
+| 34 | The near one has stepped over the far one's generation, made its own log and raised the counter |
+| 46 | It has fenced the last coordinator's log: 2.8 s to mark it, and 8.5 s to seal |
+| 49 | It has marked its rival's empty log, and is active |
+| 51 | The dead server is evicted |
+| 62 | That server's log is fenced, in another 11 s |
+| 68 | Its shards serve |
+
+Nothing hung. It is about a dozen changes of the catalog in a row, and each of the three that were timed took two round trips, not one. By reading, `FollowerAppender` has one batch in flight, and while a node is dead the count of its absence keeps one there. `CoalescedCalls` does the same to reads.
+
+| cure | gain, by estimate | why it was not built |
+|---|---|---|
+| A second batch while the first is late | 14 s | Batches that overlap or overtake each other must never be answered before their entries are synced. That has to be shown for Ratis's follower first, with a test of its own |
+| Overlapping checks of leadership | 3 s | Too little alone |
+| Earlier logs are fenced side by side | 3 s | Too little alone |
+
+So this stays open, as part of [N26](slow-links-put-off-a-start.md), which covers round trips of over a second.

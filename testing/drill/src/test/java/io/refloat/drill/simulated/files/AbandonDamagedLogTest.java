@@ -197,6 +197,42 @@ class AbandonDamagedLogTest {
         });
   }
 
+  @Test
+  void soDoesGivingUpOneThatHasABadSectorInEachCopy() {
+    Simulation.run(
+        1,
+        simulation -> {
+          try (var store = new StoreOnFileService(simulation, Timeouts.DEFAULT, 1_000, scratch)) {
+            store.start();
+            RefloatClient client = store.connect(ClientOptions.DEFAULT);
+            Admin admin = client.admin();
+            admin.run(OperationRequest.createTable("t", List.of(Family.named("f")), List.of()));
+            Table table = client.table("t");
+            Map<String, ByteString> rows = write(table);
+            StoragePath file = flushed(store, admin);
+            var lookup = LookupRequest.newBuilder().setPath(file.name()).build();
+            var segment =
+                store.files().catalog.call(CatalogGrpc.getLookupMethod(), lookup, WAIT).getFile();
+            store
+                .files()
+                .fileNodes
+                .forEach(it -> it.badPagesOf(SegmentId.of(segment.getId())).add(25L));
+            store.host(ownerOf(admin).getName()).kill();
+            assertThatThrownBy(() -> rows.keySet().forEach(table::get))
+                .isInstanceOf(RefloatException.class);
+            simulation.driver().sleep(WAIT);
+            long start = simulation.driver().nanos();
+
+            admin.run(OperationRequest.abandonLost(List.of(file.name())));
+
+            assertThat(simulation.driver().since(start)).isLessThan(SECOND.multipliedBy(180));
+            Map<String, ByteString> left = read(table);
+            assertThat(rows).containsAllEntriesOf(left);
+            assertThat(left).hasSizeBetween(82, 99);
+          }
+        });
+  }
+
   /** The operator was shown one damaged block. The copy must wait, since no server runs. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
