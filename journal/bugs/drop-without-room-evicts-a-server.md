@@ -34,3 +34,15 @@ The plain drop does not complete. And if disks are exhausted only after its comm
 ## Cost
 
 A drop that completed by an eviction is now rolled back. One with little to flush may wait some seconds.
+
+## The second fix
+
+A drop's flush, and any close's, now [gets the whole reserve](../decisions/making-room.md) and the ballast. So the drop completes with its undo, also if disks are exhausted amid it.
+
+The lead from [CO21](deletes-hung-on-full-disks.md) was true. On disks that were full but not exhausted, a plain drop whose flush did not fit got its server evicted after 11 s, with or without a node's absence.
+A drop on full disks now tries its flush before its commit, in place of guessing from the servers' reports. After 20 s it goes on, and the undo gives way. It is rolled back only if an absence keeps the undo from that.
+
+What is left is a table that has more to flush than the reserve and the ballast hold. `andCompletesWithItsUndo` leaves no room at all, and is still expected to fail.
+To complete such a drop, its shards would have to stay on their servers, unreadable and unflushed, under no name, and an undrop would have to wait for room. That was not built: such a drop frees nothing, and rolling it back loses nothing.
+
+Tests: the three about drops in `MakingRoomTest`.

@@ -1,6 +1,6 @@
 # A purge frees nothing while its tokens have no room
 
-Id: CO20. Status: open.
+Id: CO20. Status: fixed.
 
 Found by: an independent test of the core at `c383f078`, on real processes.
 
@@ -8,6 +8,8 @@ Found by: an independent test of the core at `c383f078`, on real processes.
 
 **Cause.** The old files stay until the shard's first flush has taken over their write history. That file has no cell, but up to 8 MB of tokens, and `DiskReserve.admitFile` refuses a file of over 1 MB on exhausted disks. By reading, `delete-range --purge` has the same fault.
 
-**No fix was tried.** Two were rejected by reading. To renew the table whenever disks are exhausted would forget the tokens, so a retry could bring a deleted write back. To admit files of 8 MB would let every flush and compaction take the room that is kept for logs. Storage would have to know which files free others.
+**Options.** Two were rejected by reading. To renew the table whenever disks are exhausted would forget the tokens, so a retry could bring a deleted write back. To admit files of 8 MB would let every flush and compaction take the room that is kept for logs. Storage would have to know which files free others.
 
-**Test.** `HeldUpOperationsTest.aPurgingTruncationMakesRoomThoughItsShardRemembersManyTokens` is the expected failure. The same steps pass without tokens.
+**Fix.** It is now [told that](../decisions/making-room.md). The first flush after rows were cleared may use as much of the reserve as the cleared files have.
+
+**Test.** `HeldUpOperationsTest.aPurgingTruncationMakesRoomThoughItsShardRemembersManyTokens` was the expected failure, and passes. The same steps pass without tokens.

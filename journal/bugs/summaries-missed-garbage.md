@@ -20,6 +20,6 @@ Keys in the summary's sample were proposed for DA10. That would be a new format,
 
 Cost: some hundreds of block reads after a flush of a shard that has tombstones. A range delete has the shards at its ends rewritten, and while its undo is kept they take their space twice. A server cannot tell a purge from a delete with an undo.
 
-Not covered: a child of a split does not count its sibling's half of a file, and three files that only overwrite one another are not surveyed.
+Not covered then: a child of a split did not count its sibling's half of a file, and three files that only overwrite one another were not surveyed. Both were [cured later](space-that-nobody-referred-to.md).
 
 Tests: the four of `FreedSpaceTest`, seen to fail without the fix.

@@ -27,7 +27,7 @@ The first trial, run again on real processes, left 51 MB in files when its load 
 
 ## What it misses
 
-- A few very large rows that are deleted among many small ones, and overwrites, which size tiers take care of. The periodic compaction stays for these, and for files from before version 6.
+- A few very large rows that are deleted among many small ones, overwrites, and parts of shared files. Those are [measured](../bugs/space-that-nobody-referred-to.md). The periodic compaction stays for what is too little for either.
 - Deletion lags expiry by one to two minutes, because it goes by the agreed time.
 - After a split, each child reckons by the whole shared file. That costs at most one early compaction.
 

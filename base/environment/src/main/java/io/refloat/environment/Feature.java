@@ -56,6 +56,12 @@ public enum Feature {
 
   // Files, garbage and room
 
+  /** A snapshot, and a table that is renewed, keep its least shards and which were emptied. */
+  INHERITED_LAYOUT(11),
+
+  /** A drop that may have no room for its undo flushes before its commit. */
+  FLUSH_BEFORE_DROP(11),
+
   // Lost data and fences
 
   /** An order to give data up that names the silent nodes, and says if their servers are off. */

@@ -43,6 +43,7 @@ final class HdfsFileWriter implements FileWriter {
   private final String staged;
   private final DFSOutputStream out;
   private long written;
+  private long reserveBytes = StorageSpace.SMALL_FILE_BYTES;
   private boolean over;
 
   HdfsFileWriter(
@@ -57,10 +58,15 @@ final class HdfsFileWriter implements FileWriter {
   }
 
   @Override
+  public void useReserveFor(long bytes) {
+    reserveBytes = Math.max(bytes, StorageSpace.SMALL_FILE_BYTES);
+  }
+
+  @Override
   public void write(ByteBuffer bytes) {
     written += bytes.remaining();
     StorageSpace now = space.get();
-    if (now.level() == StorageSpace.Level.EXHAUSTED && written > StorageSpace.SMALL_FILE_BYTES) {
+    if (now.level() == StorageSpace.Level.EXHAUSTED && written > reserveBytes) {
       throw new StorageException(Reason.FULL, "no room for " + name + ": " + now.detail());
     }
     var copy = new byte[bytes.remaining()];

@@ -4,6 +4,12 @@ import java.nio.ByteBuffer;
 
 /** Writes one immutable file from start to end, on one thread. */
 public interface FileWriter extends AutoCloseable {
+  /**
+   * Lets the first {@code bytes} of the file into the half of the reserve that storage otherwise
+   * keeps from large files. Only for a file that then lets more than itself be deleted.
+   */
+  default void useReserveFor(long bytes) {}
+
   /** Adds the remaining bytes of {@code bytes}, which the caller may reuse afterwards. */
   void write(ByteBuffer bytes);
 

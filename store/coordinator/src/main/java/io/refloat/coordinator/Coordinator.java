@@ -52,6 +52,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,6 +74,7 @@ public final class Coordinator implements AutoCloseable {
   private final DomainWatch domains;
   private final Timekeeping.Host clocks;
   private final AtomicReference<@Nullable CoordinatorLeader> leadership = new AtomicReference<>();
+  private volatile ObjLongConsumer<ClusterState> stepWatcher = (_, _) -> {};
   private final SharedStorage storage;
   private final VersionGate version;
   private final CompletableFuture<@Nullable Void> unfit = new CompletableFuture<>();
@@ -193,6 +195,14 @@ public final class Coordinator implements AutoCloseable {
                     : Optional.empty());
   }
 
+  /**
+   * For checks: from now on, shows {@code watcher} the state after each step that has changed it,
+   * with the generation of the term. That is on the core's thread, and before the step is durable.
+   */
+  public void watchSteps(ObjLongConsumer<ClusterState> watcher) {
+    stepWatcher = watcher;
+  }
+
   /** Completes after {@link #close}, and fails if it had to stop, as for a damaged log. */
   public CompletableFuture<@Nullable Void> stopped() {
     return unfit.applyToEither(runner.stopped(), _ -> null);
@@ -238,6 +248,7 @@ public final class Coordinator implements AutoCloseable {
     var next =
         new CoordinatorLeader(
             term, settings, clocks, known::all, topology, fences, stop, () -> leadership.set(null));
+    next.afterStep = state -> stepWatcher.accept(state, term.engine().generation());
     leadership.set(next);
     return next;
   }
@@ -285,6 +296,10 @@ public final class Coordinator implements AutoCloseable {
         routes,
         MembershipGrpc.getListShardFilesMethod(),
         (to, ask) -> to.membership.listShardFiles(ask));
+    add(
+        routes,
+        MembershipGrpc.getCountReferencesMethod(),
+        (to, ask) -> to.membership.countReferences(ask));
     return routes;
   }
 

@@ -91,6 +91,9 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
   final CheckService checks;
   final InspectionService inspection;
 
+  /** Set before the term begins. See {@link Coordinator#watchSteps}. */
+  Consumer<ClusterState> afterStep = _ -> {};
+
   CoordinatorLeader(
       Term term,
       CoordinatorSettings settings,
@@ -107,7 +110,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
     this.onEnd = onEnd;
     this.fences = fences;
     transfers = new TransferRunner(term);
-    undoExpiry = new UndoExpiry(term, loads);
+    undoExpiry = new UndoExpiry(term);
     var detector = new FailureDetector(term.timeouts(), term.nanos());
     outages = new OutageRecorder(detector, term.timeouts());
     roster = new CoordinatorRoster(coordinators);
@@ -155,7 +158,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
     }
     ClusterState state = transaction.state();
     time.begin(state);
-    state.readRoomFrom((table, now) -> undoExpiry.awaitsRoomToFlush(state, table, now));
+    state.readRoomFrom(undoExpiry.roomOutlook(state, loads));
     receipts.begin(state);
     lost.begin(transaction);
     state.observe(this::touched);
@@ -176,6 +179,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
   public void react(
       Transaction<ClusterState, ClusterChange, Effect> transaction, List<ClusterChange> changes) {
     ClusterState state = transaction.state();
+    afterStep.accept(state);
     vigil.follow(state, changedServers);
     for (IncarnationId server : changedServers) {
       // A dead server's last report is what tells how busy its orphans will be.

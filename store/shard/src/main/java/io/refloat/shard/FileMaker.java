@@ -1,6 +1,7 @@
 package io.refloat.shard;
 
 import io.refloat.environment.ClusterInstant;
+import io.refloat.environment.Environment;
 import io.refloat.shard.budget.MemoryBudget.Use;
 import io.refloat.shard.budget.MemoryMeter;
 import io.refloat.shard.cells.CellCursor;
@@ -32,6 +33,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
@@ -49,9 +51,10 @@ final class FileMaker {
   private final ShardSchema schema;
   private final KeyRange range;
   private final Queue<StoragePath> abandoned;
+  private final long reserveBytes;
 
   FileMaker(ShardContext context, ShardHost host, ShardSchema schema, KeyRange range) {
-    this(context, host, schema, range, new ConcurrentLinkedQueue<>());
+    this(context, host, schema, range, new ConcurrentLinkedQueue<>(), 0);
   }
 
   private FileMaker(
@@ -59,7 +62,9 @@ final class FileMaker {
       ShardHost host,
       ShardSchema schema,
       KeyRange range,
-      Queue<StoragePath> abandoned) {
+      Queue<StoragePath> abandoned,
+      long reserveBytes) {
+    this.reserveBytes = reserveBytes;
     this.abandoned = abandoned;
     this.context = context;
     this.host = host;
@@ -69,7 +74,14 @@ final class FileMaker {
 
   /** For files that speak only for some of the shard's rows. */
   FileMaker within(KeyRange part) {
-    return new FileMaker(context, host, schema, range.intersect(part), abandoned);
+    return new FileMaker(context, host, schema, range.intersect(part), abandoned, reserveBytes);
+  }
+
+  /** For files that may use so much of storage's reserve. That is asked only if room is short. */
+  FileMaker usingReserve(LongSupplier bytes) {
+    return context.storage().space().severity() > 0
+        ? new FileMaker(context, host, schema, range, abandoned, bytes.getAsLong())
+        : this;
   }
 
   static void check(BooleanSupplier cancelled) {
@@ -139,6 +151,7 @@ final class FileMaker {
     check(cancelled);
     StoragePath path = host.newFilePath();
     try (FileWriter file = context.storage().createFile(path)) {
+      file.useReserveFor(reserveBytes);
       var writer =
           new SortedFileWriter(
               bytes -> {
@@ -217,6 +230,10 @@ final class FileMaker {
   /** As of now. */
   Garbage garbage() {
     return new Garbage(schema.get(), host.agreed());
+  }
+
+  Environment environment() {
+    return context.environment();
   }
 
   int blockBytes() {

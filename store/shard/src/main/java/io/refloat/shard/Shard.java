@@ -24,6 +24,7 @@ import io.refloat.shard.read.ReadPlan;
 import io.refloat.shard.read.Reads;
 import io.refloat.shard.run.SortedRun;
 import io.refloat.storage.Locator;
+import io.refloat.storage.StoragePath;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -339,14 +340,27 @@ public final class Shard {
     return upkeep.compactionPlan() != null;
   }
 
-  /** Whether its files may hold garbage that only reading them can show. Reads nothing. */
-  public boolean needsSurvey() {
-    return upkeep.needsSurvey();
+  /** Whether {@link #shedGarbage} has anything to look at. Reads nothing. */
+  public boolean mayHaveGarbage() {
+    return upkeep.mayHaveGarbage();
   }
 
-  /** Reads a sample of its files, and compacts them all if much is dead. Says whether it did. */
-  public boolean survey(BooleanSupplier cancelled, LongConsumer pace) throws InterruptedException {
-    return upkeep.survey(() -> inFlight.isAbandoned() || cancelled.getAsBoolean(), pace);
+  /**
+   * Compacts if much of its files is dead, which a sample may have to show. Says whether it did.
+   */
+  public boolean shedGarbage(BooleanSupplier cancelled, LongConsumer pace)
+      throws InterruptedException {
+    return upkeep.shedGarbage(() -> inFlight.isAbandoned() || cancelled.getAsBoolean(), pace);
+  }
+
+  /** Those of its files that are known to have much that lies outside its rows. Cheap. */
+  public List<StoragePath> sharedFiles() {
+    return upkeep.sharedFiles();
+  }
+
+  /** Whether it has a file of a bulk load that no compaction has taken. */
+  public boolean hasLoadedFiles() {
+    return contents.current().files().stream().anyMatch(it -> it.ref().loadEpoch() != 0);
   }
 
   /** The fewest files that it has had since it was opened. */

@@ -1,10 +1,16 @@
 package io.refloat.shard;
 
 import io.refloat.environment.ClusterInstant;
+import io.refloat.shard.model.FileRef;
 import io.refloat.shard.model.Schema;
 import io.refloat.storage.StoragePath;
+import java.util.List;
+import java.util.Map;
 
-/** What one opening of a shard needs from its server. No method may block or throw. */
+/**
+ * What one opening of a shard needs from its server. No method may throw, nor block unless it says
+ * so.
+ */
 public interface ShardHost {
   /** The table's newest schema. Called for every request, from any thread. */
   Schema schema();
@@ -33,6 +39,24 @@ public interface ShardHost {
 
   /** A name that no file has ever had. Called from any thread. */
   StoragePath newFilePath();
+
+  /** How many references the table has to those of {@link Shard#sharedFiles} that are known. */
+  default Map<StoragePath, Integer> references() {
+    return Map.of();
+  }
+
+  /**
+   * How much of storage's reserve a compaction that sheds garbage may use, given its inputs. Asked
+   * only when room is short, and may block.
+   */
+  default long reserveForCompaction(List<FileRef> inputs) {
+    return 0;
+  }
+
+  /** The same for a flush, given the cleared files that it lets go of. */
+  default long reserveForFlush(List<FileRef> cleared) {
+    return 0;
+  }
 
   /** The opening has read so many more bytes of files that were given up. */
   default void salvaged(long bytes) {}

@@ -9,10 +9,12 @@ import io.refloat.shard.compaction.CompactionScope;
 import io.refloat.shard.compaction.Garbage;
 import io.refloat.shard.compaction.GarbageSurvey;
 import io.refloat.shard.compaction.SequenceFolder;
+import io.refloat.shard.compaction.SurveyPolicy;
 import io.refloat.shard.file.SortedFile;
 import io.refloat.shard.file.WriteHistorySnapshot;
 import io.refloat.shard.model.FileRef;
 import io.refloat.shard.model.KeyRange;
+import io.refloat.storage.StoragePath;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -42,10 +44,11 @@ final class ShardMaintenance {
   private final WritePath writes;
   private final FileMaker files;
   private final CompactionPolicy policy;
+  private final SurveyPolicy surveys;
   private final KeyRange range;
 
-  /** If so, the first flush writes a file for the write history, even if it has no cell for it. */
-  private final boolean hasClearedFiles;
+  /** If any, the first flush writes a file for the write history, even if it has no cell for it. */
+  private final List<FileRef> cleared;
 
   /** If so, compactions wait for the first flush, which sees no unbroken stretch of edits. */
   private final boolean inheritsFromBeforeFiles;
@@ -75,11 +78,12 @@ final class ShardMaintenance {
     this.writes = writes;
     this.files = files;
     this.policy = new CompactionPolicy(files.blockBytes());
+    surveys = new SurveyPolicy(files.environment(), files.blockBytes());
     range = opening.range();
     fewestFiles = new AtomicInteger(opening.files().size());
     inheritsFromBeforeFiles = opening.inheritsFromBefore(contents.current().files());
-    hasClearedFiles = !opening.cleared().isEmpty();
-    this.flushed = new Flushed(0, opening.inheritances().isEmpty() && !hasClearedFiles);
+    cleared = opening.cleared();
+    this.flushed = new Flushed(0, opening.inheritances().isEmpty() && cleared.isEmpty());
   }
 
   /**
@@ -97,7 +101,7 @@ final class ShardMaintenance {
     try {
       if (flushed.through() < writes.lastCounter()
           || !contents.current().inherited().isEmpty()
-          || (hasClearedFiles && !flushed.inheritance())) {
+          || (!cleared.isEmpty() && !flushed.inheritance())) {
         flush(writes.takeForFlush().awaitDurable(), cancelled);
       } else if (!flushed.inheritance()) {
         flushed = new Flushed(flushed.through(), true);
@@ -115,7 +119,11 @@ final class ShardMaintenance {
         scope ->
             ReadView.plus(sources.unflushed().takenCursors(scope), inherited.cursorsToFlush(scope));
     CompactionScope reach = isOutOfOrder() ? CompactionScope.SCATTERED : inherited.reachOfFlush();
-    SortedFile file = files.write(cursors, reach, checkpoint, cancelled);
+    List<FileRef> freed = flushed.inheritance() ? List.of() : cleared;
+    SortedFile file =
+        files
+            .usingReserve(() -> host.reserveForFlush(freed))
+            .write(cursors, reach, checkpoint, cancelled);
     List<SortedFile> written = ReadView.plus(inherited.spilled(), List.of(file));
     partlySpilled = null;
     contents.waste().flushed();
@@ -169,7 +177,8 @@ final class ShardMaintenance {
   }
 
   boolean needsFlushForCompaction() {
-    return isOutOfOrder() && wantedCompaction() != null;
+    return isOutOfOrder()
+        && (wantedCompaction() != null || surveys.isDue(surveyOf(contents.current().files())));
   }
 
   private @Nullable CompactionPlan wantedCompaction() {
@@ -199,29 +208,41 @@ final class ShardMaintenance {
     try {
       CompactionPlan plan = compactionPlan();
       if (plan != null) {
-        compactWhatFits(plan, cancelled, pace);
+        compactWhatFits(plan, plan.equals(planForGarbage()), cancelled, pace);
       }
     } finally {
       compacting.unlock();
     }
   }
 
-  boolean needsSurvey() {
-    return !isOutOfOrder() && policy.isDue(surveyOf(contents.current().files()));
+  boolean mayHaveGarbage() {
+    return planForGarbage() != null
+        || (!isOutOfOrder() && surveys.isDue(surveyOf(contents.current().files())));
   }
 
-  /** The lock keeps the files from being deleted meanwhile. */
-  boolean survey(BooleanSupplier cancelled, LongConsumer pace) throws InterruptedException {
+  private @Nullable CompactionPlan planForGarbage() {
+    return isOutOfOrder()
+        ? null
+        : policy.planForGarbage(contents.current().files(), files.garbage());
+  }
+
+  /** The lock keeps the files from being deleted while they are surveyed. */
+  boolean shedGarbage(BooleanSupplier cancelled, LongConsumer pace) throws InterruptedException {
     compacting.lockInterruptibly();
     try {
-      GarbageSurvey survey = surveyOf(contents.current().files());
-      if (files.read(scope -> policy.findsMuch(survey, scope))) {
-        compactAll(cancelled, pace);
-        // What still looks dead in the output must not have it rewritten again and again.
-        policy.settle(surveyOf(List.of(contents.current().files().getLast())));
+      CompactionPlan plan = planForGarbage();
+      if (plan != null) {
+        compactWhatFits(plan, true, cancelled, pace);
         return true;
       }
-      policy.settle(survey);
+      GarbageSurvey survey = surveyOf(contents.current().files());
+      if (files.read(scope -> surveys.findsMuch(survey, scope))) {
+        compactAll(cancelled, pace);
+        // What still looks dead in the output must not have it rewritten again and again.
+        surveys.settle(surveyOf(List.of(contents.current().files().getLast())));
+        return true;
+      }
+      surveys.settle(survey);
       return false;
     } finally {
       compacting.unlock();
@@ -229,7 +250,11 @@ final class ShardMaintenance {
   }
 
   private GarbageSurvey surveyOf(List<SortedFile> all) {
-    return new GarbageSurvey(all, range, files.garbage());
+    return new GarbageSurvey(all, range, files.garbage(), host.references());
+  }
+
+  List<StoragePath> sharedFiles() {
+    return surveys.sharedFiles();
   }
 
   int fewestFiles() {
@@ -246,7 +271,7 @@ final class ShardMaintenance {
       List<SortedFile> left = contents.current().files();
       while (!left.isEmpty()) {
         List<SortedFile> present = contents.current().files();
-        left = compactWhatFits(CompactionPlan.ofAll(left, present), cancelled, pace);
+        left = compactWhatFits(CompactionPlan.ofAll(left, present), true, cancelled, pace);
         contents.letGoOfReplacedFiles();
         awaitReadersAndReport();
       }
@@ -257,13 +282,13 @@ final class ShardMaintenance {
 
   /** Returns the files that a second merge would need to complete the plan, if there are any. */
   private List<SortedFile> compactWhatFits(
-      CompactionPlan wanted, BooleanSupplier cancelled, LongConsumer pace)
+      CompactionPlan wanted, boolean isForGarbage, BooleanSupplier cancelled, LongConsumer pace)
       throws InterruptedException {
     for (CompactionPlan plan = wanted.reportable(contents.current().files());
         ;
         plan = plan.halved(contents.current().files())) {
       try {
-        SortedFile output = compact(plan, cancelled, pace);
+        SortedFile output = compact(plan, isForGarbage, cancelled, pace);
         List<SortedFile> older =
             wanted.inputs().subList(0, wanted.inputs().size() - plan.inputs().size());
         return older.isEmpty() ? older : ReadView.plus(older, List.of(output));
@@ -273,22 +298,26 @@ final class ShardMaintenance {
     }
   }
 
-  private SortedFile compact(CompactionPlan plan, BooleanSupplier cancelled, LongConsumer pace)
+  private SortedFile compact(
+      CompactionPlan plan, boolean isForGarbage, BooleanSupplier cancelled, LongConsumer pace)
       throws InterruptedException {
+    List<FileRef> inputs = plan.inputs().stream().map(SortedFile::ref).toList();
+    FileMaker maker =
+        isForGarbage ? files.usingReserve(() -> host.reserveForCompaction(inputs)) : files;
     Garbage garbage = files.garbage();
     boolean takesAll = plan.inputs().containsAll(contents.current().files());
     writes.horizons().raiseToAgreedTime();
     // The inputs' checkpoints go with them, and the present one knows all that they did.
     WriteHistorySnapshot checkpoint = writes.checkpoint().awaitDurable();
     SortedFile output =
-        files.compact(plan, folderFor(plan, checkpoint), checkpoint, cancelled, pace);
+        maker.compact(plan, folderFor(plan, checkpoint), checkpoint, cancelled, pace);
     policy.compacted(plan, output, garbage);
     if (takesAll) {
       contents.waste().reset();
     }
     ReadView before = contents.replace(sources -> sources.withCompacted(plan.inputs(), output));
     fewestFiles.accumulateAndGet(contents.current().files().size(), Math::min);
-    List<FileRef> inputs = plan.inputs().stream().map(SortedFile::ref).toList();
+
     unreported.add(new Unreported(List.of(output), inputs, before.readers().retire()));
     // A row that is read in pieces may take minutes, and must not hold up further compactions.
     if (!contents.keepsReplacedFiles()) {

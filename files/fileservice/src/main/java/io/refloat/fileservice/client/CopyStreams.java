@@ -32,6 +32,7 @@ final class CopyStreams implements CopyStream.Observer {
   private FrameRange announced = FrameRange.EMPTY;
   private long progressAtNanos;
   private long lastDelayNanos;
+  private long reserveBytes;
 
   private static final class Batch {
     final FrameRange through;
@@ -85,6 +86,11 @@ final class CopyStreams implements CopyStream.Observer {
     return inFlight.size();
   }
 
+  /** Has the nodes take the frames that begin within so many bytes into all of their reserves. */
+  void useReserveFor(long bytes) {
+    reserveBytes = bytes;
+  }
+
   void send(Frames frames, boolean sync) {
     long offset = sent.length();
     long now = environment.nanos();
@@ -99,6 +105,7 @@ final class CopyStreams implements CopyStream.Observer {
         announcing()
             .setFrames(UnsafeByteOperations.unsafeWrap(frames.bytes()))
             .setSync(sync)
+            .setFreesRoom(offset < reserveBytes)
             .build();
     for (CopyStream stream : streams) {
       if (asCalls && !frames.range().isEmpty()) {

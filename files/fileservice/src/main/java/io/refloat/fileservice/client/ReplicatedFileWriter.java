@@ -49,6 +49,7 @@ final class ReplicatedFileWriter implements FileWriter {
   private final ByteBuffer batch = ByteBuffer.allocate(BATCH_BYTES);
   private @Nullable CopyStreams streams;
   private long batchesSent;
+  private long reserveBytes;
   private Duration waited = Duration.ZERO;
   private boolean ended;
 
@@ -69,6 +70,11 @@ final class ReplicatedFileWriter implements FileWriter {
     this.maker = new CopyMaker(nodes, side);
     this.path = path;
     this.news = new Signal(nodes.environment());
+  }
+
+  @Override
+  public void useReserveFor(long bytes) {
+    reserveBytes = bytes;
   }
 
   @Override
@@ -164,6 +170,7 @@ final class ReplicatedFileWriter implements FileWriter {
     for (int at = 0; at < batch.position(); at += BLOCK_BYTES) {
       blocks.add(batch.slice(at, Math.min(BLOCK_BYTES, batch.position() - at)));
     }
+    streams.useReserveFor(reserveBytes);
     streams.send(Frames.encode(streams.segment().id(), streams.sent().end(), blocks), sync);
     batch.clear();
     return streams;

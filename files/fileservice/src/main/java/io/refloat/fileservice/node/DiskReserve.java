@@ -14,9 +14,9 @@ import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 
 /**
- * Shares out the end of a node's disk. Large files stop first, then all but a log's small appends,
- * which carry the confirmations of reads and the coordinator's records. Those may go on into the
- * ballast. Thread-safe.
+ * Shares out the end of a node's disk. Large files that free nothing stop first, then all but a
+ * log's small appends, which carry the confirmations of reads and the coordinator's records. Those
+ * may go on into the ballast. Thread-safe.
  */
 final class DiskReserve implements Disk, AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(DiskReserve.class);
@@ -94,6 +94,11 @@ final class DiskReserve implements Disk, AutoCloseable {
     if (bytes > SMALL_APPEND_BYTES) {
       requireMoreThanIsKept(space, bytes - KEPT_FOR_SMALL_APPENDS / 2);
     }
+  }
+
+  /** The same for a file that lets more than itself be deleted. */
+  void admitFreeing(long bytes) {
+    requireMoreThanIsKept(before(bytes), bytes);
   }
 
   /** Refuses {@code bytes} more of a file, which will then have at least {@code length}. */

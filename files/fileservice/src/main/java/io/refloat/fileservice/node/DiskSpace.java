@@ -18,7 +18,12 @@ enum DiskSpace {
   EXHAUSTED;
 
   private static final long LEAST_RESERVE_BYTES = 96 << 20;
-  private static final long LARGEST_RESERVE_BYTES = 512 << 20;
+
+  /** Has room to rewrite a shard of the size at which it is split by default. */
+  private static final long LARGEST_RESERVE_BYTES = 2L << 30;
+
+  private static final long MOST_BYTES_WHEN_SCARCE = 2 * LARGEST_RESERVE_BYTES;
+  private static final long MOST_UNFLUSHED_BYTES = 64 << 20;
 
   /**
    * What a node that had this much room says now. It gets better only by a margin, because each
@@ -36,7 +41,7 @@ enum DiskSpace {
   /** What this much room, on a disk of that size, means to the node's clients. */
   StorageSpace toSpace(long totalBytes) {
     // Three copies of it take under half of the reserve. Rounded, as some disks' sizes waver.
-    long unflushed = Long.highestOneBit(reserveOf(totalBytes) / 8);
+    long unflushed = Math.min(Long.highestOneBit(reserveOf(totalBytes) / 8), MOST_UNFLUSHED_BYTES);
     return switch (this) {
       case AMPLE, TIGHT -> StorageSpace.AMPLE;
       case SCARCE -> new StorageSpace(Level.AVAILABLE, unflushed, "");
@@ -54,7 +59,8 @@ enum DiskSpace {
     if (freeBytes <= reserve) {
       return freeBytes <= reserve / 2 ? EXHAUSTED : FULL;
     }
-    if (freeBytes < Math.clamp(totalBytes / 5, 2 * reserve, 8 * reserve)) {
+    if (freeBytes
+        < Math.clamp(totalBytes / 5, 2 * reserve, Math.min(8 * reserve, MOST_BYTES_WHEN_SCARCE))) {
       return SCARCE;
     }
     return freeBytes < totalBytes / 5 ? TIGHT : AMPLE;

@@ -91,6 +91,28 @@ class FullDisksTest extends FaultScenario {
   }
 
   @Test
+  void aFileThatFreesRoomGetsTheOtherHalfButOnlyForAsMuchAsItFrees() {
+    LocalFileService service = start(3, 1);
+    FileService storage = service.connect();
+    service.nodes().forEach(node -> node.disk().leaveFree(40 * MIB));
+    awaitLevel(storage, Level.EXHAUSTED);
+
+    writeFreeing(storage, "fits", 8 * MIB, 8 * MIB);
+    assertFails(Reason.FULL, () -> writeFreeing(storage, "frees-less", 8 * MIB, 4 * MIB));
+    assertFails(Reason.FULL, () -> writeFreeing(storage, "too-large", 80 * MIB, 100 * MIB));
+    append(storage.createLog(PATH), 0, 100);
+    assertFencesAt(storage, 100);
+  }
+
+  private static void writeFreeing(FileService storage, String name, int bytes, int freed) {
+    try (FileWriter file = storage.createFile(new StoragePath(name))) {
+      file.useReserveFor(freed);
+      file.write(ByteBuffer.allocate(bytes));
+      file.commit();
+    }
+  }
+
+  @Test
   void logsGoOnWhenSomebodyElseHasTakenTheLastByteEvenAfterARestart() {
     LocalFileService service = start(3, 1);
     FileService storage = service.connect();

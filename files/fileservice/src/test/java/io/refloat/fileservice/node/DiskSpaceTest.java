@@ -21,7 +21,8 @@ class DiskSpaceTest {
           half of the reserve is gone        | FULL   |    120 |    8000 | EXHAUSTED
           a small disk has the least reserve | AMPLE  |     90 |     200 | FULL
           a large disk is long only tight    | AMPLE  | 100000 | 8000000 | TIGHT
-          a large disk is used nearly whole  | AMPLE  |    600 | 8000000 | SCARCE
+          a large disk is used nearly whole  | AMPLE  |   2100 | 8000000 | SCARCE
+          but for room to rewrite a shard    | AMPLE  |   2000 | 8000000 | FULL
           """)
   void getsWorseAtOnceAndBetterOnlyByAMargin(
       String situation, DiskSpace before, long freeMib, long totalMib, DiskSpace expected) {

@@ -36,8 +36,9 @@ final class Capacity {
     used += bytes;
   }
 
-  synchronized void requireRoomForFile(StoragePath path, long bytes) {
-    if (free() - bytes < (bytes <= StorageSpace.SMALL_FILE_BYTES ? 0 : reserve() / 2)) {
+  synchronized void requireRoomForFile(StoragePath path, long bytes, long reserveBytes) {
+    boolean usesReserve = bytes <= Math.max(StorageSpace.SMALL_FILE_BYTES, reserveBytes);
+    if (free() - bytes < (usesReserve ? 0 : reserve() / 2)) {
       throw new StorageException(StorageException.Reason.FULL, "there is no room for " + path);
     }
   }

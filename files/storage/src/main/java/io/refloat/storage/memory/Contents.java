@@ -12,6 +12,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /** The names and counters that all clients of one storage share. Nothing here blocks. */
 final class Contents {
@@ -19,14 +20,15 @@ final class Contents {
   private final Map<String, Long> generations = new HashMap<>();
   private final Capacity capacity = new Capacity();
   private final Map<String, Stored> away = new HashMap<>();
+  private Consumer<StoragePath> deleted = _ -> {};
   private long made;
 
   Capacity capacity() {
     return capacity;
   }
 
-  synchronized Locator addFile(StoragePath path, byte[] bytes) {
-    capacity.requireRoomForFile(path, bytes.length);
+  synchronized Locator addFile(StoragePath path, byte[] bytes, long reserveBytes) {
+    capacity.requireRoomForFile(path, bytes.length, reserveBytes);
     var file = new StoredFile(path, made++, bytes);
     add(path, file);
     capacity.add(bytes.length);
@@ -77,7 +79,12 @@ final class Contents {
     }
     if (stored != null) {
       stored.delete();
+      deleted.accept(path);
     }
+  }
+
+  synchronized void onDelete(Consumer<StoragePath> listener) {
+    deleted = listener;
   }
 
   synchronized void takeAway(StoragePath path) {

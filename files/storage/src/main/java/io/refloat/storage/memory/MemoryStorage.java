@@ -21,6 +21,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
@@ -91,6 +92,11 @@ public final class MemoryStorage implements SharedStorage {
   /** Hides a file or log, as on a silent node which returns just after a salvage has looked. */
   public void loseUntilSalvaged(StoragePath path) {
     contents.takeAway(path);
+  }
+
+  /** Tells {@code listener} of each file or log that any client deletes, as that takes effect. */
+  public void onDelete(Consumer<StoragePath> listener) {
+    contents.onDelete(listener);
   }
 
   /** Makes the storage this large, for all its clients. It may be less than what it holds. */
@@ -277,10 +283,16 @@ public final class MemoryStorage implements SharedStorage {
   private final class Writer implements FileWriter {
     private final StoragePath path;
     private final ByteArrayOutputStream written = new ByteArrayOutputStream();
+    private long reserveBytes;
     private boolean ended;
 
     Writer(StoragePath path) {
       this.path = path;
+    }
+
+    @Override
+    public void useReserveFor(long bytes) {
+      reserveBytes = bytes;
     }
 
     @Override
@@ -296,7 +308,9 @@ public final class MemoryStorage implements SharedStorage {
       requireOpen();
       ended = true;
       return carryOut(
-          Call.COMMIT_FILE, path.name(), () -> contents.addFile(path, written.toByteArray()));
+          Call.COMMIT_FILE,
+          path.name(),
+          () -> contents.addFile(path, written.toByteArray(), reserveBytes));
     }
 
     @Override

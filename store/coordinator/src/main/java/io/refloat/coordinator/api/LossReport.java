@@ -1,14 +1,14 @@
 package io.refloat.coordinator.api;
 
 import io.refloat.coordinator.core.StateWire;
+import io.refloat.coordinator.state.FileHolder;
 import io.refloat.coordinator.state.Loss;
 import io.refloat.coordinator.state.LossIndex;
 import io.refloat.coordinator.state.ShardState;
-import io.refloat.coordinator.state.Snapshot;
-import io.refloat.coordinator.state.StagedLoad;
 import io.refloat.coordinator.state.TableId;
 import io.refloat.protocol.admin.ListLossesReply;
 import io.refloat.protocol.admin.LostFile;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -18,6 +18,12 @@ final class LossReport {
   static final int MOST_FILES = 10_000;
 
   private static final int MOST_BYTES_OF_KEYS = 1 << 20;
+
+  /** Those in order of key, so that the ranges of neighbours can be joined. */
+  private static final Comparator<FileHolder> SHARDS_FIRST =
+      Comparator.comparing(
+          it -> it instanceof FileHolder.OfShard(var shard) ? shard : null,
+          Comparator.nullsLast(ShardState.BY_KEY));
 
   private final Map<Loss, LostFile.Builder> files = new LinkedHashMap<>();
   private int bytesOfKeys;
@@ -33,15 +39,14 @@ final class LossReport {
     var tables = new HashMap<TableId, String>();
     findings.image().tables().forEach(it -> tables.put(it.schema().table(), it.schema().name()));
     var index = new LossIndex(findings.losses());
-    for (ShardState shard : findings.image().shardsByKey()) {
-      index.hitsOn(shard).forEach(hit -> report.add(hit, tables.getOrDefault(shard.table(), "")));
-    }
-    for (Snapshot snapshot : findings.image().snapshots()) {
-      index.hitsOn(snapshot).forEach(hit -> report.add(hit, "snapshot " + snapshot.name()));
-    }
-    for (StagedLoad load : findings.image().loads()) {
-      index.hitsOn(load).forEach(hit -> report.add(hit, "bulk load " + load.id()));
-    }
+    FileHolder.allIn(findings.image())
+        .filter(holder -> index.hitsOn(holder).findAny().isPresent())
+        .sorted(SHARDS_FIRST)
+        .forEach(
+            holder -> {
+              String name = holder.name(id -> tables.getOrDefault(id, ""));
+              index.hitsOn(holder).forEach(hit -> report.add(hit, name));
+            });
     var reply = ListLossesReply.newBuilder().setTotal(findings.losses().size());
     report.files.values().forEach(reply::addFirst);
     return reply.build();

@@ -6,6 +6,8 @@ import io.refloat.coordinator.recovery.LossClaims;
 import io.refloat.coordinator.state.CheckpointRef;
 import io.refloat.coordinator.state.ClusterImage;
 import io.refloat.coordinator.state.FencedWalState;
+import io.refloat.coordinator.state.FileHolder;
+import io.refloat.coordinator.state.Holdings;
 import io.refloat.coordinator.state.IncarnationId;
 import io.refloat.coordinator.state.Loss;
 import io.refloat.coordinator.state.LossIndex;
@@ -146,7 +148,10 @@ record LossSurvey(Term term, Predicate<IncarnationId> isBeingGivenUp, LossClaims
       return file;
     }
     var index = new LossIndex(survey(Set.of()).losses());
-    return index.hitsOn(snapshot).map(hit -> hit.loss().path()).findFirst();
+    return index
+        .hitsOn(new FileHolder.OfSnapshot(snapshot))
+        .map(hit -> hit.loss().path())
+        .findFirst();
   }
 
   Optional<String> anyLostLogOf(List<IncarnationId> servers) {
@@ -182,27 +187,8 @@ record LossSurvey(Term term, Predicate<IncarnationId> isBeingGivenUp, LossClaims
     return term.engine().transact(view -> view.state().image()).join();
   }
 
-  /** Nobody reads a dead log that has no tail, as one that was given up has not. */
   static Set<String> neededBy(ClusterImage image) {
-    Set<String> needed = image.namedFiles();
-    image.deadLogs().stream()
-        .filter(log -> log.tail().isEmpty())
-        .forEach(log -> needed.remove(log.path()));
-    needed.removeAll(givenUpRuns(image));
-    // A damaged snapshot goes on naming what was given up, but only a shard waits for it.
-    image.snapshots().stream()
-        .flatMap(Snapshot::files)
-        .filter(SortedFileRef::givenUp)
-        .forEach(file -> needed.remove(file.path()));
-    needed.addAll(givenUpFiles(image));
-    unfenced(image).forEach(server -> needed.add(StorageLayout.serverLog(server.value())));
-    return needed;
-  }
-
-  private static Set<String> givenUpRuns(ClusterImage image) {
-    return image.deadLogs().stream()
-        .flatMap(FencedWalState::lostRunPaths)
-        .collect(Collectors.toSet());
+    return new Holdings(image).needed();
   }
 
   /** A server is given shards only once it has a log. */
@@ -275,37 +261,23 @@ record LossSurvey(Term term, Predicate<IncarnationId> isBeingGivenUp, LossClaims
     return losses;
   }
 
-  /** Those from which some shard, snapshot or load suffers. */
+  /** Those from which some holder suffers. */
   private static Stream<Loss> felt(ClusterImage image, List<Loss> losses) {
+    if (losses.isEmpty()) {
+      return Stream.empty();
+    }
     var index = new LossIndex(losses);
-    Set<String> givenUp = givenUpRuns(image);
+    var held = new Holdings(image);
     Set<Loss> felt =
-        image.shards().stream()
-            .flatMap(
-                shard ->
-                    index.hitsOn(shard).stream()
-                        .filter(hit -> shard.isMissed() || !givenUp.contains(hit.loss().path())))
+        FileHolder.allIn(image)
+            .flatMap(index::hitsOn)
+            .filter(hit -> hit.awaitsSalvage() || !held.isGivenUpRun(hit.loss().path()))
             .map(LossIndex.Hit::loss)
-            .collect(Collectors.toCollection(HashSet::new));
-    image.snapshots().stream()
-        .flatMap(index::hitsOn)
-        .filter(hit -> !givenUp.contains(hit.loss().path()))
-        .forEach(hit -> felt.add(hit.loss()));
-    image.loads().stream().flatMap(index::hitsOn).forEach(hit -> felt.add(hit.loss()));
+            .collect(Collectors.toSet());
     // A report is cut short, and what has been given up must not keep the rest out of it.
-    Set<String> ordered = givenUpFiles(image);
-    ordered.addAll(givenUp);
     return losses.stream()
         .filter(felt::contains)
-        .sorted(Comparator.comparing(loss -> ordered.contains(loss.path())));
-  }
-
-  private static Set<String> givenUpFiles(ClusterImage image) {
-    return image.shards().stream()
-        .flatMap(shard -> shard.contents().files().stream())
-        .filter(SortedFileRef::givenUp)
-        .map(SortedFileRef::path)
-        .collect(Collectors.toCollection(HashSet::new));
+        .sorted(Comparator.comparing(loss -> held.isBeingGivenUp(loss.path())));
   }
 
   /** What is lost before the tail is of no account, since runs or files have it. */

@@ -23,6 +23,8 @@ import io.refloat.procedure.Transaction;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.control.ClockReport;
 import io.refloat.protocol.control.ClusterTime;
+import io.refloat.protocol.control.CountReferencesReply;
+import io.refloat.protocol.control.CountReferencesRequest;
 import io.refloat.protocol.control.FileChange;
 import io.refloat.protocol.control.HeartbeatReply;
 import io.refloat.protocol.control.HeartbeatRequest;
@@ -235,6 +237,10 @@ public final class MembershipService {
 
   public CompletableFuture<ListShardFilesReply> listShardFiles(ListShardFilesRequest request) {
     return engine.transact(transaction -> ShardFilePages.page(transaction.state(), request));
+  }
+
+  public CompletableFuture<CountReferencesReply> countReferences(CountReferencesRequest request) {
+    return engine.transact(transaction -> ReferenceCounts.of(transaction.state(), request));
   }
 
   public CompletableFuture<RecordManifestReply> recordManifest(RecordManifestRequest request) {

@@ -79,6 +79,7 @@ final class CommandDispatcher {
       ShardState shard,
       boolean isNewOpen,
       boolean leavesFilesOut,
+      Flush.Purpose purpose,
       boolean mayHandOver,
       boolean isDropped) {
     ShardCommand.Builder encode() {
@@ -92,7 +93,9 @@ final class CommandDispatcher {
             isNewOpen
                 ? command.setOpen(StateWire.open(shard))
                 : command.setInquiry(Inquiry.getDefaultInstance());
-        case FLUSH -> command.setFlush(Flush.newBuilder().setRequest(need.flushRequest()));
+        case FLUSH ->
+            command.setFlush(
+                Flush.newBuilder().setRequest(need.flushRequest()).setPurpose(purpose));
         case COMPACT -> command.setCompact(Compact.newBuilder().setRequest(need.flushRequest()));
         case CLOSE -> command.setClose(Close.newBuilder().setMayHandOver(mayHandOver));
         case DISCARD ->
@@ -128,7 +131,7 @@ final class CommandDispatcher {
     for (List<PendingCommand> batch : pending.takeDue()) {
       ServerState server = state.servers().get(batch.getFirst().need.server());
       CommandRequest.Builder request = requestFor(state, server.incarnation(), batch, deadLogs);
-      List<Due> commands = batch.stream().map(it -> due(state, it)).toList();
+      List<Due> commands = batch.stream().map(it -> due(transaction, it)).toList();
       CallResult.Handler<CommandReply> handler = (next, answer) -> answered(next, batch, answer);
       Runnable call =
           () -> {
@@ -207,7 +210,9 @@ final class CommandDispatcher {
         .setIdleWaitMillis((int) IDLE_HOLD.toMillis());
   }
 
-  private Due due(ClusterState state, PendingCommand command) {
+  private Due due(
+      Transaction<ClusterState, ClusterChange, Effect> transaction, PendingCommand command) {
+    ClusterState state = transaction.state();
     ShardState shard = state.shard(command.need.shard());
     boolean isNewOpen = command.isNewOpen();
     return new Due(
@@ -215,6 +220,7 @@ final class CommandDispatcher {
         shard,
         isNewOpen,
         command.leavesFilesOut(),
+        FlushPurposes.of(command.need, transaction),
         handovers.isAllowed(state, shard),
         state.table(shard.table()).stage() == TableState.Stage.DROPPING);
   }

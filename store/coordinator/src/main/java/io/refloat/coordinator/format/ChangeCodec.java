@@ -125,6 +125,7 @@ final class ChangeCodec implements Codec<ClusterChange> {
       case 140 -> new ClusterChange.HistoryRecorded(HistoryCodec.decode(in.bytes()));
       case 170 -> SnapshotCodec.change(in);
       case 165 -> new ClusterChange.TableExtended(in.text(), in.list(StateDecoder::key), in.flag());
+      case 173 -> new ClusterChange.TableEmptied(in.table(), in.integer());
       case 171 -> new ClusterChange.TableHidden(in.table());
       case 172 -> SnapshotCodec.rowsCleared(in);
       case LoadCodec.CHANGE -> LoadCodec.readChange(in);
@@ -188,6 +189,8 @@ final class ChangeCodec implements Codec<ClusterChange> {
           out.number(43).table(table).number(micros);
       case ClusterChange.TableExtended(var name, var keys, boolean isLast) ->
           out.number(165).text(name).list(keys, StateEncoder::key).flag(isLast);
+      case ClusterChange.TableEmptied(var table, int leastShards) ->
+          out.number(173).table(table).number(leastShards);
       case ClusterChange.TableHidden(var table) -> out.number(171).table(table);
       case ClusterChange.RowsCleared cleared ->
           out.number(172).bytes(SnapshotCodec.encode(cleared));

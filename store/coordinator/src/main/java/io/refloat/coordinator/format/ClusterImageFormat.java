@@ -340,8 +340,7 @@ final class ClusterImageFormat {
         bytes,
         range,
         locator,
-        (marks & GIVEN_UP) != 0,
-        (marks & CLEARED) != 0,
+        SortedFileRef.Standing.of((marks & GIVEN_UP) != 0, (marks & CLEARED) != 0),
         (marks & LOADED) != 0 ? in.number() : 0);
   }
 

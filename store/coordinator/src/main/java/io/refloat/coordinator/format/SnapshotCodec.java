@@ -41,6 +41,7 @@ public final class SnapshotCodec {
         .setOrigin(head.origin())
         .setClockMillis(head.clock().toMillis())
         .setExpiresMicros(head.expiresMicros())
+        .setLeastShards(head.leastShards())
         .build();
   }
 
@@ -116,7 +117,8 @@ public final class SnapshotCodec {
         stored.getCreatedMicros(),
         stored.getOrigin(),
         Duration.ofMillis(stored.getClockMillis()),
-        stored.getExpiresMicros());
+        stored.getExpiresMicros(),
+        stored.getLeastShards());
   }
 
   public static SnapshotPart decode(StoredSnapshotPart stored) {
@@ -135,8 +137,7 @@ public final class SnapshotCodec {
         file.getBytes(),
         file.hasRange() ? StateWire.range(file.getRange()) : whole,
         StateWire.locator(file.getLocator()),
-        file.getGivenUp(),
-        false,
+        SortedFileRef.Standing.of(file.getGivenUp(), false),
         file.getLoadEpoch());
   }
 

@@ -1,8 +1,11 @@
 package io.refloat.coordinator.gc;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.Multiset;
 import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.FileHolder;
+import io.refloat.coordinator.state.RoomOutlook;
 import io.refloat.coordinator.state.RoomRecord;
 import io.refloat.coordinator.state.Snapshot;
 import io.refloat.coordinator.state.SortedFileRef;
@@ -51,6 +54,9 @@ final class DiskShortage {
   private Duration restsUntil = Duration.ZERO;
   private boolean wasShort;
 
+  /** Of undo snapshots, as of the last count, if that left them all in place. */
+  private Multiset<String> givingWay = ImmutableMultiset.of();
+
   DiskShortage(boolean isSuccessor) {
     this.isSuccessor = isSuccessor;
   }
@@ -69,19 +75,29 @@ final class DiskShortage {
     }
     wasShort = !isExcused(space, state, now) && (space.isShort() || space.isFull());
     Collection<Snapshot> kept = state.snapshots().forUndo();
-    if (!wasShort
-        || kept.isEmpty()
-        || now.minus(shortSince).compareTo(patienceWith(space)) < 0
-        || now.compareTo(restsUntil) < 0) {
+    if (!wasShort || kept.isEmpty() || now.minus(shortSince).compareTo(patienceWith(space)) < 0) {
+      givingWay = ImmutableMultiset.of();
       return List.of();
     }
+    if (now.compareTo(restsUntil) < 0) {
+      return List.of();
+    }
+    List<Snapshot> complete = kept.stream().filter(Snapshot::isComplete).toList();
+    Multiset<String> references = referencesOf(complete);
     Stream<Snapshot> stalled =
         kept.stream()
             .filter(it -> space.isFull() && !it.isComplete())
             .filter(it -> now.minus(it.head().clock()).compareTo(STALLED) >= 0);
-    List<Snapshot> due = Stream.concat(stalled, worthDeleting(space, state).stream()).toList();
+    List<Snapshot> due =
+        Stream.concat(stalled, worthDeleting(complete, references, space, state).stream()).toList();
+    givingWay = due.isEmpty() && space.isFull() ? references : ImmutableMultiset.of();
     restsUntil = due.isEmpty() ? now.plus(REST) : now;
     return due;
+  }
+
+  /** As {@link RoomOutlook#referencesThatGiveWay}. */
+  int referencesThatGiveWay(String path) {
+    return givingWay.count(path);
   }
 
   /** Whether no flush has room, and no node's absence may be the reason. */
@@ -97,7 +113,8 @@ final class DiskShortage {
     return grace.observe(space, now);
   }
 
-  private boolean isExcused(StorageSpace space, ClusterState state, Duration now) {
+  /** Whether a node's absence may be the reason for a shortage. */
+  boolean isExcused(StorageSpace space, ClusterState state, Duration now) {
     return observe(space, state, now).excusedSince().isPresent();
   }
 
@@ -112,10 +129,9 @@ final class DiskShortage {
     return snapshots.takeWhile(it -> freed.getAndAdd(size.applyAsLong(it)) < wanted).toList();
   }
 
-  private static List<Snapshot> worthDeleting(StorageSpace space, ClusterState state) {
-    List<Snapshot> kept =
-        state.snapshots().forUndo().stream().filter(Snapshot::isComplete).toList();
-    Map<String, Long> held = bytesHeldBy(kept, state);
+  private static List<Snapshot> worthDeleting(
+      List<Snapshot> kept, Multiset<String> references, StorageSpace space, ClusterState state) {
+    Map<String, Long> held = bytesHeldBy(kept, references, state);
     ToLongFunction<Snapshot> bytes = it -> held.getOrDefault(it.name(), 0L);
     long total = kept.stream().mapToLong(bytes).sum();
     // No more than a server may leave unflushed is worth giving up only on full disks.
@@ -129,13 +145,17 @@ final class DiskShortage {
         bytes);
   }
 
-  /** By each one's name, the bytes of the files and dead logs that only these refer to. */
-  private static Map<String, Long> bytesHeldBy(List<Snapshot> snapshots, ClusterState state) {
+  private static Multiset<String> referencesOf(List<Snapshot> snapshots) {
     Multiset<String> references = HashMultiset.create();
     snapshots.stream()
-        .flatMap(it -> it.parts().stream())
-        .flatMap(it -> it.contents().paths())
+        .flatMap(it -> new FileHolder.OfSnapshot(it).countedPaths())
         .forEach(references::add);
+    return references;
+  }
+
+  /** By each one's name, the bytes of the files and dead logs that only these refer to. */
+  private static Map<String, Long> bytesHeldBy(
+      List<Snapshot> snapshots, Multiset<String> references, ClusterState state) {
     var held = new HashMap<String, Long>();
     for (Snapshot snapshot : snapshots) {
       var counted = new HashSet<String>();

@@ -1,7 +1,5 @@
 package io.refloat.coordinator.gc;
 
-import static java.util.Objects.requireNonNullElse;
-
 import com.google.common.collect.Iterables;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.core.Term;
@@ -9,19 +7,15 @@ import io.refloat.coordinator.operations.DeleteSnapshot;
 import io.refloat.coordinator.placement.ReportedLoads;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.RoomOutlook;
 import io.refloat.coordinator.state.RoomRecord;
-import io.refloat.coordinator.state.RowKeyRange;
 import io.refloat.coordinator.state.Snapshot;
 import io.refloat.coordinator.state.SnapshotRegistry;
-import io.refloat.coordinator.state.TableState;
 import io.refloat.procedure.ProcedureId;
 import io.refloat.procedure.Transaction;
-import io.refloat.protocol.Limits;
 import io.refloat.protocol.control.HeartbeatRequest;
 import io.refloat.storage.StorageSpace;
-import java.time.Duration;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,13 +31,11 @@ public final class UndoExpiry {
   private static final int MOST_AT_ONCE = 1_000;
 
   private final Term term;
-  private final ReportedLoads loads;
+
   private final DiskShortage shortage;
   private final RunningRestores restores = new RunningRestores();
-  private @Nullable Duration fullSince;
 
-  public UndoExpiry(Term term, ReportedLoads loads) {
-    this.loads = loads;
+  public UndoExpiry(Term term) {
     this.term = term;
     shortage = new DiskShortage(term.engine().generation() > 1);
   }
@@ -82,7 +74,7 @@ public final class UndoExpiry {
         DiskShortage.oldest(snapshots.forUndo().stream(), excess, Snapshot::weight),
         "too many snapshots");
     StorageSpace space = term.storage().space();
-    fullSince = space.isFull() ? requireNonNullElse(fullSince, transaction.clock()) : null;
+
     giveUp(
         transaction,
         restores.goFirst(
@@ -112,22 +104,8 @@ public final class UndoExpiry {
     }
   }
 
-  /** As {@link ClusterState#awaitsRoomToFlush}. */
-  public boolean awaitsRoomToFlush(ClusterState state, TableState table, Duration now) {
-    StorageSpace space = term.storage().space();
-    if (space.level() != StorageSpace.Level.EXHAUSTED
-        || shortage.rulesOutFlushes(space, state, now)) {
-      return false;
-    }
-    // Reports from before writes were refused say too little.
-    Duration reportedWithin =
-        term.timeouts().heartbeat().multipliedBy(Limits.BEATS_PER_LOAD_REPORT + 4);
-    return now.minus(requireNonNullElse(fullSince, now)).compareTo(reportedWithin) < 0
-        || state
-            .shardsIn(table, RowKeyRange.ALL)
-            .filter(it -> it.assignment().hasLivingOwner())
-            .anyMatch(
-                it -> loads.unflushedBytesOf(it.server(), it.id()) > StorageSpace.SMALL_FILE_BYTES);
+  public RoomOutlook roomOutlook(ClusterState state, ReportedLoads loads) {
+    return new ObservedRoom(term.storage(), shortage, state, loads);
   }
 
   private static void giveUp(

@@ -1,15 +1,12 @@
 package io.refloat.coordinator.gc;
 
-import io.refloat.coordinator.state.Assignment;
 import io.refloat.coordinator.state.CheckpointRef;
 import io.refloat.coordinator.state.ClusterImage;
+import io.refloat.coordinator.state.Holdings;
 import io.refloat.coordinator.state.IdCounters;
-import io.refloat.coordinator.state.RecoveryState;
-import io.refloat.coordinator.state.ShardState;
 import io.refloat.coordinator.state.TimeRecord;
 import io.refloat.protocol.StorageLayout;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 
@@ -22,32 +19,21 @@ public final class UnreferencedFiles {
   private final IdCounters counters;
   private final TimeRecord time;
   private final Set<String> named;
-  private final Set<Long> currentEpochs = new HashSet<>();
-  private final Set<Long> neededLogs = new HashSet<>();
+  private final Set<Long> currentEpochs;
+  private final Set<Long> neededLogs;
   private final Map<String, Long> latestAheadByFolder = new HashMap<>();
 
   public UnreferencedFiles(ClusterImage image) {
     counters = image.counters();
     time = image.time();
-    named = image.namedFiles();
+    var held = new Holdings(image);
+    named = held.named();
+    currentEpochs = held.openEpochs();
+    neededLogs = held.openServers();
     for (CheckpointRef manifest : image.manifests()) {
       latestAheadByFolder.put(
           StorageLayout.aheadFolder(manifest.server().value()), manifest.place().file());
     }
-    for (ShardState shard : image.shards()) {
-      // A dead owner's files may still be recorded from its flush note.
-      if (shard.phase() != Assignment.Phase.CLOSED) {
-        currentEpochs.add(shard.epoch().value());
-      }
-    }
-    image.transfers().forEach(restore -> currentEpochs.add(restore.epoch().value()));
-    image.loads().forEach(load -> currentEpochs.add(load.folder().value()));
-    image.servers().stream()
-        .filter(server -> !server.isDead())
-        .forEach(server -> neededLogs.add(server.incarnation().value()));
-    image.recoveries().stream()
-        .filter(RecoveryState::needsLog)
-        .forEach(recovery -> neededLogs.add(recovery.incarnation().value()));
   }
 
   public boolean contains(String path) {

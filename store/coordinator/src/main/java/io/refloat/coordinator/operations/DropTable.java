@@ -8,6 +8,8 @@ import io.refloat.coordinator.state.IncarnationId;
 import io.refloat.coordinator.state.RowKeyRange;
 import io.refloat.coordinator.state.ShardState;
 import io.refloat.coordinator.state.TableState;
+import io.refloat.coordinator.state.TargetState;
+import io.refloat.environment.Feature;
 import io.refloat.procedure.Next;
 import io.refloat.procedure.Plan;
 import io.refloat.procedure.Step;
@@ -25,6 +27,8 @@ public record DropTable(String table, boolean undoable) implements Operation {
   /** Short, since a drop that would make room may be waiting behind it. */
   private static final Duration LONGEST_WAIT_FOR_ROOM = Duration.ofSeconds(20);
 
+  private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(1);
+
   /** For good. */
   public DropTable(String table) {
     this(table, false);
@@ -34,7 +38,7 @@ public record DropTable(String table, boolean undoable) implements Operation {
   public Plan<ClusterState, ClusterChange, Effect> plan() {
     if (undoable) {
       return Plan.<ClusterState, ClusterChange, Effect>begin()
-          .step("check", this::checkRoom, Step::done)
+          .step("check", this::checkRoom, this::withdraw)
           .commit("hide it from clients", this::hide)
           .then(
               "close each shard and keep its files",
@@ -50,16 +54,46 @@ public record DropTable(String table, boolean undoable) implements Operation {
         .then("close its shards and remove it", step -> remove(step, table));
   }
 
-  /** A close that has no room for its flush could end only by its server's eviction. */
+  /**
+   * A close that has no room for its flush ends only by its server's eviction, or by the undo
+   * giving way, which full disks bring about only after a while. So the flush is tried first.
+   */
   private Next checkRoom(Step<ClusterState, ClusterChange, Effect> step) {
     ClusterState state = step.state();
-    if (refusal(state).isPresent() || !state.awaitsRoomToFlush(tableIn(state), step.clock())) {
+    if (refusal(state).isPresent() || !state.roomOutlook().doubtsFlushes(step.clock())) {
       return checkLogs(step);
     }
-    String why = "disks have no room to flush the table for its undo";
-    return step.elapsed().compareTo(LONGEST_WAIT_FOR_ROOM) < 0
-        ? step.retry(why)
-        : step.fail(why + "; make room, or drop it for good with --purge");
+    List<ShardState> left = flushWhileServing(step);
+    if (!left.isEmpty() && step.elapsed().compareTo(LONGEST_WAIT_FOR_ROOM) < 0) {
+      return step.waitFor(left.getLast().id(), BETWEEN_LOOKS);
+    }
+    return !left.isEmpty() && state.roomOutlook().lacksRoomFor(tableIn(state), step.clock())
+        ? step.fail(
+            "disks have no room to flush the table for its undo; make room, or drop it for good with --purge")
+        : checkLogs(step);
+  }
+
+  /** Returns the shards that serve, and have yet to flush. */
+  private List<ShardState> flushWhileServing(Step<ClusterState, ClusterChange, Effect> step) {
+    ClusterState state = step.state();
+    var flushed = new TargetState.Maintained(step.id().value());
+    List<ShardState> left =
+        state
+            .shardsIn(tableIn(state), RowKeyRange.ALL)
+            .filter(it -> it.phase() == Assignment.Phase.OPEN && !it.goal().equals(flushed))
+            .toList();
+    if (state.allows(Feature.FLUSH_BEFORE_DROP)) {
+      left.stream()
+          .filter(it -> it.goal() instanceof TargetState.Open)
+          .forEach(
+              it -> ShardSteps.want(step, it, new TargetState.Maintain(flushed.request(), false)));
+    }
+    return left;
+  }
+
+  private Next withdraw(Step<ClusterState, ClusterChange, Effect> step) {
+    step.state().tableNamed(table).ifPresent(SnapshotSteps.forUndo(step)::withdraw);
+    return step.done();
   }
 
   /** Past its commit it would wait for a lost log, and keep the name, until its undo expired. */

@@ -11,6 +11,7 @@ import io.refloat.coordinator.state.SnapshotHead;
 import io.refloat.coordinator.state.TableState;
 import io.refloat.coordinator.state.TimeRecord;
 import io.refloat.environment.ClusterInstant;
+import io.refloat.environment.Feature;
 import io.refloat.procedure.Next;
 import io.refloat.procedure.Step;
 import io.refloat.protocol.UndoNames;
@@ -44,7 +45,9 @@ record SnapshotSteps(Step<ClusterState, ClusterChange, Effect> step, String name
                 now,
                 step.timeOfDay().orElse(step.wallMicros()),
                 origin,
-                step.clock().truncatedTo(ChronoUnit.MILLIS))));
+                step.clock().truncatedTo(ChronoUnit.MILLIS),
+                0,
+                step.state().allows(Feature.INHERITED_LAYOUT) ? table.firstShards() : 0)));
   }
 
   /** Takes all of a range at once. Its shards must be at rest. */

@@ -8,6 +8,7 @@ import io.refloat.coordinator.state.RowKey;
 import io.refloat.coordinator.state.TableId;
 import io.refloat.coordinator.state.TableState;
 import io.refloat.coordinator.state.TargetState;
+import io.refloat.environment.Feature;
 import io.refloat.procedure.Next;
 import io.refloat.procedure.Step;
 import java.util.List;
@@ -60,8 +61,11 @@ record TableRenewal(Step<ClusterState, ClusterChange, Effect> step, TableState t
               new ClusterChange.TableAdded(
                   table.name(), families, splitKeys, table.schema().granularity()));
       CreateTable.giveSettings(step, table.name(), table.schema().settings());
-      step.change(
-          new ClusterChange.TablePublished(new TableId(step.state().counters().table() + 1)));
+      var renewed = new TableId(step.state().counters().table() + 1);
+      if (step.state().allows(Feature.INHERITED_LAYOUT)) {
+        step.change(new ClusterChange.TableEmptied(renewed, table.firstShards()));
+      }
+      step.change(new ClusterChange.TablePublished(renewed));
     }
     return step.waitFor(table.name());
   }

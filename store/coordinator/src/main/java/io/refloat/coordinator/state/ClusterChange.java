@@ -113,6 +113,9 @@ public sealed interface ClusterChange {
   /** Hides a table from clients, and leaves its shards as they are. */
   record TableHidden(TableId table) implements OfTable {}
 
+  /** Marks a table that has just been added as what is left of one whose rows were all deleted. */
+  record TableEmptied(TableId table, int leastShards) implements OfTable {}
+
   /** Deletes a range of rows, whose shards are at rest and have flushed everything. */
   record RowsCleared(TableId table, RowKeyRange range) implements OfTable {}
 

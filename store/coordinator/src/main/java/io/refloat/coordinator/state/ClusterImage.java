@@ -1,11 +1,9 @@
 package io.refloat.coordinator.state;
 
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * The cluster's state at one moment, which any thread may read: for snapshots, the sweep for lost
@@ -42,27 +40,11 @@ public record ClusterImage(
 
   /** Table by table, and within each in order of key, which is the quickest order to index. */
   public List<ShardState> shardsByKey() {
-    return shards.stream()
-        .sorted(
-            Comparator.<ShardState>comparingLong(shard -> shard.table().value())
-                .thenComparing(shard -> shard.range().start()))
-        .toList();
+    return shards.stream().sorted(ShardState.BY_KEY).toList();
   }
 
-  /** Of every shard, and of every part of a snapshot. */
-  public Stream<ShardContents> contents() {
-    return Stream.concat(
-        shards.stream().map(ShardState::contents),
-        snapshots.stream().flatMap(it -> it.parts().stream()).map(SnapshotPart::contents));
-  }
-
-  /** Every file and dead log that the state refers to, and so must exist. */
+  /** As {@link Holdings#named}. */
   public Set<String> namedFiles() {
-    var named = new HashSet<String>();
-    contents().forEach(held -> held.paths().forEach(named::add));
-    manifests.forEach(manifest -> manifest.paths().forEach(named::add));
-    loads.forEach(load -> load.files().forEach(file -> named.add(file.path())));
-    deadLogs.stream().filter(FencedWalState::isHandover).forEach(it -> named.remove(it.path()));
-    return named;
+    return new Holdings(this).named();
   }
 }

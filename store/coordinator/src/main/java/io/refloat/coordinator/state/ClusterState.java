@@ -7,7 +7,6 @@ import io.refloat.coordinator.state.Assignment.Phase;
 import io.refloat.environment.ClusterInstant;
 import io.refloat.environment.Feature;
 import io.refloat.procedure.Waker;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -19,7 +18,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -48,7 +46,7 @@ public final class ClusterState {
   private OperatorSettings directives = OperatorSettings.NONE;
   private TimeRecord time = TimeRecord.NONE;
   private Supplier<Optional<ClusterInstant>> presentTime = Optional::empty;
-  private BiPredicate<TableState, Duration> awaitsRoom = (_, _) -> false;
+  private RoomOutlook roomOutlook = RoomOutlook.AMPLE;
   private ClusterHistory history = ClusterHistory.NONE;
   private VersionRecord version = VersionRecord.NONE;
   private RoomRecord room = RoomRecord.NONE;
@@ -188,16 +186,13 @@ public final class ClusterState {
     presentTime = clock;
   }
 
-  /**
-   * Whether disks have no room for the table's flush at that instant of the engine's clock, though
-   * undo does not give way to that. Not logged either.
-   */
-  public boolean awaitsRoomToFlush(TableState table, Duration now) {
-    return awaitsRoom.test(table, now);
+  /** Not logged either. */
+  public RoomOutlook roomOutlook() {
+    return roomOutlook;
   }
 
-  public void readRoomFrom(BiPredicate<TableState, Duration> source) {
-    awaitsRoom = source;
+  public void readRoomFrom(RoomOutlook source) {
+    roomOutlook = source;
   }
 
   private void record(ClusterHistory news) {
@@ -288,6 +283,10 @@ public final class ClusterState {
   /** The table of that name, at whatever stage. */
   public Optional<TableState> tableNamed(String name) {
     return Optional.ofNullable(tablesByName.get(name));
+  }
+
+  public Optional<TableState> findTable(TableId id) {
+    return Optional.ofNullable(tables.get(id));
   }
 
   public TableState table(TableId id) {

@@ -27,9 +27,14 @@ public final class FileTotals {
     return references;
   }
 
+  /** How many references the table has to a file, given that it has any. */
+  public int referencesTo(String path) {
+    return 1 + repeats.count(path);
+  }
+
   /** A file's size, divided evenly among the table's references to it. */
   long shareOf(SortedFileRef file) {
-    return file.bytes() / (1 + repeats.count(file.path()));
+    return file.bytes() / referencesTo(file.path());
   }
 
   public int mostOfOneShard() {

@@ -2,6 +2,7 @@ package io.refloat.coordinator.state;
 
 import com.google.errorprone.annotations.FormatMethod;
 import io.refloat.coordinator.state.Assignment.Phase;
+import io.refloat.protocol.StorageLayout;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Checks an {@link ClusterImage} for the states that would need a human, as listed at the end of
@@ -36,6 +38,7 @@ public final class Invariants {
     image.snapshots().forEach(check::isSound);
     image.shards().forEach(check::hasOwnerOrRecovery);
     check.referencesAreCounted();
+    check.noGarbageIsHeld();
     check.deadLogsAreThoseOfBequests();
     image.manifests().forEach(check::isNeeded);
 
@@ -162,9 +165,8 @@ public final class Invariants {
 
   private void referencesAreCounted() {
     var references = new HashMap<String, Integer>();
-    image
-        .contents()
-        .flatMap(ShardContents::paths)
+    FileHolder.allIn(image)
+        .flatMap(FileHolder::countedPaths)
         .forEach(path -> references.merge(path, 1, Integer::sum));
     references.forEach(
         (path, count) -> {
@@ -178,9 +180,17 @@ public final class Invariants {
           "%s is kept, though no shard or snapshot refers to it",
           path);
     }
-    Set<String> named = image.namedFiles();
+  }
+
+  private void noGarbageIsHeld() {
+    var held = new Holdings(image);
+    Set<String> logs =
+        held.openServers().stream().map(StorageLayout::serverLog).collect(Collectors.toSet());
     for (String path : image.garbage()) {
-      expect(!named.contains(path), "%s is garbage, but still needed", path);
+      expect(
+          !held.named().contains(path) && !logs.contains(path),
+          "%s is garbage, but still needed",
+          path);
     }
   }
 
@@ -188,10 +198,13 @@ public final class Invariants {
     Set<IncarnationId> kept =
         image.deadLogs().stream().map(FencedWalState::server).collect(Collectors.toSet());
     Set<IncarnationId> needed =
-        image
-            .contents()
-            .flatMap(held -> held.bequests().stream())
-            .map(UnflushedWalRef::server)
+        FileHolder.allIn(image)
+            .flatMap(FileHolder::holds)
+            .flatMap(
+                it ->
+                    it instanceof Hold.Edits edits && edits.isCounted()
+                        ? Stream.of(edits.server())
+                        : Stream.empty())
             .collect(Collectors.toSet());
     expect(kept.equals(needed), "the dead logs are of %s, but bequests name %s", kept, needed);
   }

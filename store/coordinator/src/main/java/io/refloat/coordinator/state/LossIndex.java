@@ -1,19 +1,22 @@
 package io.refloat.coordinator.state;
 
-import io.refloat.coordinator.state.Assignment.Phase;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** Tells which of some losses a shard suffers from. */
+/** Tells which of some losses a holder of files suffers from. */
 public final class LossIndex {
   private final Map<String, Loss> files = new HashMap<>();
   private final Map<IncarnationId, List<Loss>> byServer = new HashMap<>();
 
-  /** A loss, and the keys of one shard that it may have held. */
-  public record Hit(Loss loss, RowKeyRange range) {}
+  /**
+   * A loss, and the keys of one holder that it may have held.
+   *
+   * @param awaitsSalvage whether it holds the holder up even if it has been given up
+   */
+  public record Hit(Loss loss, RowKeyRange range, boolean awaitsSalvage) {}
 
   public LossIndex(List<Loss> losses) {
     for (Loss loss : losses) {
@@ -25,49 +28,26 @@ public final class LossIndex {
     }
   }
 
-  /** A snapshot's lost logs and runs, and its lost files that nobody has given up yet. */
-  public Stream<Hit> hitsOn(Snapshot snapshot) {
-    return Stream.concat(
-        hitsOnFiles(snapshot.files()), snapshot.bequests().flatMap(this::hitsOnEdits));
-  }
-
-  public Stream<Hit> hitsOn(StagedLoad load) {
-    return hitsOnFiles(load.files().stream());
+  public Stream<Hit> hitsOn(FileHolder holder) {
+    return holder.holds().flatMap(this::hitsOn);
   }
 
   public List<Hit> hitsOn(ShardState shard) {
-    var hits = new ArrayList<Hit>();
-    for (SortedFileRef file : shard.contents().files()) {
-      Loss loss = files.get(file.path());
-      if (loss != null) {
-        hits.add(new Hit(loss, file.range().clippedTo(shard.range()).orElse(shard.range())));
-      }
-    }
-    shard.contents().bequests().forEach(it -> add(hits, it.server(), it.range(), shard));
-    if (shard.phase() == Phase.RECOVERING) {
-      add(hits, shard.server(), shard.range(), shard);
-    }
-    return hits;
+    return hitsOn(new FileHolder.OfShard(shard)).toList();
   }
 
-  private Stream<Hit> hitsOnEdits(UnflushedWalRef edits) {
-    return byServer.getOrDefault(edits.server(), List.of()).stream()
-        .map(loss -> new Hit(loss, edits.range()));
-  }
-
-  private Stream<Hit> hitsOnFiles(Stream<SortedFileRef> references) {
-    return references
-        .filter(file -> !file.givenUp())
-        .flatMap(
-            file -> Stream.ofNullable(files.get(file.path())).map(it -> new Hit(it, file.range())));
-  }
-
-  /** A shard that is open has replayed the log already, but still reads the runs where they lie. */
-  private void add(List<Hit> hits, IncarnationId server, RowKeyRange range, ShardState shard) {
-    for (Loss loss : byServer.getOrDefault(server, List.of())) {
-      if (loss.kind() != Loss.Kind.LOG || shard.phase() != Phase.OPEN) {
-        hits.add(new Hit(loss, range));
-      }
-    }
+  /** A log or its runs are missed only by whoever has edits in them. */
+  private Stream<Hit> hitsOn(Hold hold) {
+    return switch (hold) {
+      case Hold.Rows rows ->
+          Stream.ofNullable(files.get(rows.path()))
+              .filter(_ -> rows.need() != Hold.Need.GIVEN_UP)
+              .map(loss -> new Hit(loss, rows.rows(), true));
+      case Hold.Edits edits ->
+          byServer.getOrDefault(edits.server(), List.of()).stream()
+              .filter(loss -> loss.kind() != Loss.Kind.LOG || edits.readsLog())
+              .map(loss -> new Hit(loss, edits.rows(), edits.awaitsSalvage()));
+      case Hold.Whole _, Hold.EpochFolder _, Hold.ServerFolders _ -> Stream.empty();
+    };
   }
 }

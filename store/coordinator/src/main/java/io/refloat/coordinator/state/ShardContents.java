@@ -9,7 +9,8 @@ import java.util.stream.Stream;
  * All of a shard's data, apart from what its current owner has logged and not flushed.
  *
  * @param bequests in any order
- * @param filesLostThrough the latest epoch of which an operator may have given up flushed edits
+ * @param filesLostThrough the latest epoch of which flushed edits may be in none of the files,
+ *     because an operator has given them up, or has deleted all its rows
  */
 public record ShardContents(
     List<SortedFileRef> files, List<UnflushedWalRef> bequests, AssignmentEpoch filesLostThrough) {
@@ -83,6 +84,16 @@ public record ShardContents(
         files.stream().map(it -> paths.contains(it.path()) ? it.asGivenUp() : it).toList(),
         bequests,
         paths.isEmpty() ? filesLostThrough : latest);
+  }
+
+  /** If not, it may have been laid out for data that is yet to come. */
+  public boolean hasHadFiles() {
+    return !files.isEmpty() || !filesLostThrough.equals(AssignmentEpoch.NONE);
+  }
+
+  /** If it has no file, with a note that it had some up to the epoch {@code latest}. */
+  ShardContents emptiedBy(AssignmentEpoch latest) {
+    return files.isEmpty() ? new ShardContents(files, bequests, latest) : this;
   }
 
   public boolean hasGivenUpFiles() {

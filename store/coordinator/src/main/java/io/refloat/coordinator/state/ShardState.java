@@ -1,6 +1,7 @@
 package io.refloat.coordinator.state;
 
 import io.refloat.coordinator.state.Assignment.Phase;
+import java.util.Comparator;
 
 /**
  * A shard at one moment. Being immutable, it can be handed to another thread without copying.
@@ -17,6 +18,11 @@ public record ShardState(
     long version) {
   /** Of {@link #handedOverBytes}, what one open should carry at most. */
   public static final long MOST_HANDED_OVER_BYTES = 4 << 20;
+
+  /** Table by table, and within each in order of key. */
+  public static final Comparator<ShardState> BY_KEY =
+      Comparator.<ShardState>comparingLong(shard -> shard.table().value())
+          .thenComparing(shard -> shard.range().start());
 
   /** An open takes a moment, so even two deaths within one are rare. But racks do fail in turn. */
   public static final int DEATHS_FOR_QUARANTINE = 3;

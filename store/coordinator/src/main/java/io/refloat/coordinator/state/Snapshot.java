@@ -51,6 +51,11 @@ public record Snapshot(
     return !parts.isEmpty() && reached().equals(head.range().end());
   }
 
+  /** Below which a table that is made of it is not merged. */
+  int leastShards() {
+    return head.leastShards() == 0 ? parts.size() : Math.min(head.leastShards(), parts.size());
+  }
+
   /** Where its next part would begin. */
   public RowKey reached() {
     return parts.isEmpty() ? head.range().start() : parts.getLast().range().end();

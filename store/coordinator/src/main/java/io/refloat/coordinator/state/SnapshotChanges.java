@@ -1,5 +1,6 @@
 package io.refloat.coordinator.state;
 
+import io.refloat.environment.Feature;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -39,16 +40,20 @@ record SnapshotChanges(ClusterState state) {
   private void extend(Snapshot snapshot, RowKey end) {
     var range = new RowKeyRange(snapshot.reached(), end);
     var parts = new ArrayList<SnapshotPart>();
+    var latest = new AssignmentEpoch(state.counters().epoch());
     TableState table = state.table(snapshot.head().schema().table());
     for (ShardState shard : state.shardsIn(table, range).toList()) {
       RowKeyRange keys = range.clippedTo(shard.range()).orElseThrow();
       ShardContents all = shard.contents().withoutCleared().clippedTo(keys);
       // An operator's has waited for a flush, so what is unflushed came after it began.
       ShardContents taken = snapshot.head().isForUndo() ? all : all.withoutBequests();
+      if (shard.contents().hasHadFiles() && state.allows(Feature.INHERITED_LAYOUT)) {
+        taken = taken.emptiedBy(latest);
+      }
       taken.paths().forEach(state.files()::share);
       parts.add(new SnapshotPart(keys, taken));
     }
-    state.snapshots().put(snapshot.plus(parts, new AssignmentEpoch(state.counters().epoch())));
+    state.snapshots().put(snapshot.plus(parts, latest));
   }
 
   /** Later edits must outrank those in the files, or deletes would hide nothing. */
@@ -120,7 +125,8 @@ record SnapshotChanges(ClusterState state) {
                 state.nextTableId(), name, maxAgeMicros, allVersions, state.version().active());
     List<SnapshotPart> parts = snapshot.parts();
     var table =
-        new TableState(new TableState.Head(schema, schema.version(), stage, 0, parts.size()));
+        new TableState(
+            new TableState.Head(schema, schema.version(), stage, 0, snapshot.leastShards()));
     state.add(table);
     for (int i = 0; i < parts.size(); i++) {
       SnapshotPart part = parts.get(i);

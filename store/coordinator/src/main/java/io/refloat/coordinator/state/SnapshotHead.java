@@ -19,6 +19,7 @@ import java.util.concurrent.TimeUnit;
  * @param createdMicros the cluster's time or, if that was not known, the wall clock
  * @param clock that of the procedure engine, which no wrong wall clock can hasten
  * @param expiresMicros when an operator wants it deleted, or 0 for never
+ * @param leastShards the table's, below which it is not merged, or 0 if that was not recorded
  */
 public record SnapshotHead(
     String name,
@@ -28,7 +29,8 @@ public record SnapshotHead(
     long createdMicros,
     SnapshotOrigin origin,
     Duration clock,
-    long expiresMicros) {
+    long expiresMicros,
+    int leastShards) {
   /** For how long an operation can be undone. */
   public static final Duration UNDO_PERIOD = Duration.ofDays(1);
 
@@ -40,7 +42,7 @@ public record SnapshotHead(
       long createdMicros,
       SnapshotOrigin origin,
       Duration clock) {
-    this(name, schema, range, takenAt, createdMicros, origin, clock, 0);
+    this(name, schema, range, takenAt, createdMicros, origin, clock, 0, 0);
   }
 
   /** That of a backup, as a cluster whose time is {@code now} takes it in. */
@@ -49,11 +51,13 @@ public record SnapshotHead(
     // The schema now has all the steps that this cluster's own do not make up for.
     long micros = Math.min(takenAt.micros(), now.micros());
     var then = new ClusterInstant(micros, now.steps().begunBy(micros));
-    return new SnapshotHead(name, here, range, then, createdMicros, origin, clock, expiresMicros);
+    return new SnapshotHead(
+        name, here, range, then, createdMicros, origin, clock, expiresMicros, leastShards);
   }
 
   SnapshotHead expiringAt(long micros) {
-    return new SnapshotHead(name, schema, range, takenAt, createdMicros, origin, clock, micros);
+    return new SnapshotHead(
+        name, schema, range, takenAt, createdMicros, origin, clock, micros, leastShards);
   }
 
   /** Both clocks must say so, so that neither alone can delete it early. */

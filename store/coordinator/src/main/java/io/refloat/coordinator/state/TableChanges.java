@@ -23,6 +23,7 @@ record TableChanges(ClusterState state) {
           case SchemaSpread(var id, var micros) ->
               spread(state.table(id), new ClusterInstant(micros, state.time().steps()));
           case ClusterChange.TableHidden(var id) -> hide(state.table(id));
+          case ClusterChange.TableEmptied(var id, int least) -> markEmptied(state.table(id), least);
           case ClusterChange.RowsCleared(var id, var range) -> clear(state.table(id), range);
           case TableRetired(var id) -> retire(state.table(id));
           case TableRemoved(var id) -> remove(state.table(id));
@@ -52,7 +53,7 @@ record TableChanges(ClusterState state) {
     state.remove(last);
     TargetState goal = extended.isLast() ? new TargetState.Open() : new TargetState.Closed();
     addShards(table, last.range().start(), extended.splitKeys(), goal);
-    table.countAsFirstShards();
+    table.setFirstShards(table.shards().size());
     return table;
   }
 
@@ -111,6 +112,16 @@ record TableChanges(ClusterState state) {
       shard.contents().unflushedPaths().forEach(state.files()::release);
       state.update(shard.with(cleared));
     }
+    return table;
+  }
+
+  private TableState markEmptied(TableState table, int leastShards) {
+    var latest = new AssignmentEpoch(state.counters().epoch());
+    for (ShardId id : table.shards()) {
+      ShardState shard = state.shard(id);
+      state.update(shard.with(shard.contents().emptiedBy(latest)));
+    }
+    table.setFirstShards(leastShards);
     return table;
   }
 

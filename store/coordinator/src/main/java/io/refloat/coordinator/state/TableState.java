@@ -115,7 +115,7 @@ public final class TableState {
     return requireNonNull(byStart.lowerEntry(boundary)).getValue();
   }
 
-  /** How many shards it was created with. */
+  /** How many shards it was created with, or else the table of which it is a copy. */
   public int firstShards() {
     return firstShards;
   }
@@ -156,8 +156,8 @@ public final class TableState {
     return new Head(schema, spreadVersion, stage, mapVersion, firstShards);
   }
 
-  void countAsFirstShards() {
-    firstShards = shards().size();
+  void setFirstShards(int shards) {
+    firstShards = shards;
   }
 
   void spread() {

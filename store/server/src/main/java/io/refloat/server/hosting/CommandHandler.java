@@ -261,7 +261,7 @@ public final class CommandHandler {
     HostedShard shard = addressedBy(command);
     return shard == null
         ? failed("the shard is not open")
-        : shard.requestFlush(command.getFlush().getRequest());
+        : shard.requestFlush(command.getFlush().getRequest(), command.getFlush().getPurpose());
   }
 
   private CompletableFuture<CommandOutcome> compact(ShardCommand command) {

@@ -8,6 +8,8 @@ import io.refloat.environment.Signal;
 import io.refloat.protocol.ActiveCoordinator;
 import io.refloat.protocol.OpenSources;
 import io.refloat.protocol.control.ClosedEpoch;
+import io.refloat.protocol.control.CountReferencesReply;
+import io.refloat.protocol.control.CountReferencesRequest;
 import io.refloat.protocol.control.FileChange;
 import io.refloat.protocol.control.ListShardFilesReply;
 import io.refloat.protocol.control.ListShardFilesRequest;
@@ -95,6 +97,13 @@ public final class FileReports {
   ListShardFilesReply listRecorded(ListShardFilesRequest request) {
     return coordinator
         .call(MembershipGrpc.getListShardFilesMethod(), request, patience.longest())
+        .join();
+  }
+
+  /** Blocks, and tries only once. */
+  CountReferencesReply count(CountReferencesRequest request) {
+    return coordinator
+        .call(MembershipGrpc.getCountReferencesMethod(), request, patience.usual())
         .join();
   }
 

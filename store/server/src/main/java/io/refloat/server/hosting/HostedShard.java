@@ -3,15 +3,18 @@ package io.refloat.server.hosting;
 import com.google.protobuf.ByteString;
 import io.refloat.environment.ClusterInstant;
 import io.refloat.protocol.StorageLayout;
+import io.refloat.protocol.control.Flush;
 import io.refloat.shard.Edit;
 import io.refloat.shard.FileChange;
 import io.refloat.shard.Shard;
 import io.refloat.shard.ShardHost;
 import io.refloat.shard.model.Epoch;
+import io.refloat.shard.model.FileRef;
 import io.refloat.shard.model.KeyRange;
 import io.refloat.shard.model.Schema;
 import io.refloat.storage.StoragePath;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -46,7 +49,11 @@ public final class HostedShard {
   private final CompletableFuture<CommandOutcome> closed = new CompletableFuture<>();
   private final CompletableFuture<Boolean> heldUntil = opened.thenApply(_ -> true);
   private volatile @Nullable String overload;
-  private volatile boolean fullCompactionWanted;
+  private final ShardCompactions compactions = new ShardCompactions();
+  private volatile Map<StoragePath, Integer> references = Map.of();
+
+  /** Whether the last flush that was asked for is a deletion's. */
+  private volatile boolean flushesForDeletion;
 
   // Changed only while synchronized.
   private volatile ShardAssignment assignment;
@@ -59,9 +66,6 @@ public final class HostedShard {
   private boolean hasServed;
   private @Nullable Requested lastFlush;
   private @Nullable Requested lastCompaction;
-
-  /** One that has had its flush, and has not been run. */
-  private volatile @Nullable Requested dueCompaction;
 
   /** Completes when the latest change of files, and so every earlier one, has been recorded. */
   private volatile CompletableFuture<Boolean> lastReport = CompletableFuture.completedFuture(true);
@@ -172,53 +176,17 @@ public final class HostedShard {
     shard.flush();
   }
 
-  /** Whether the coordinator waits for all of its files to be merged. */
-  public boolean isCompactionAwaited() {
-    return dueCompaction != null;
+  /** Whether a close or a deletion waits for its flush, which may so use all of the reserve. */
+  public boolean mustFlush() {
+    return (flushesForDeletion || isLeaving()) && ledger.isFlushAwaited();
   }
 
-  /** Has its next compaction take all of its files, though nobody waits for that. */
-  public void wantFullCompaction() {
-    fullCompactionWanted = true;
+  public ShardCompactions compactions() {
+    return compactions;
   }
 
-  public boolean wantsFullCompaction() {
-    return fullCompactionWanted || isCompactionAwaited();
-  }
-
-  /**
-   * Merges files of {@code shard}, which is this one's: all, if that is wanted. Blocks. Says
-   * whether any was made, which after a survey need not be.
-   */
-  public boolean compact(Shard shard, LongConsumer pace) throws InterruptedException {
-    Requested awaited = dueCompaction;
-    if (awaited == null && !fullCompactionWanted) {
-      if (!shard.needsCompaction()) {
-        return shard.needsSurvey() && shard.survey(this::isLeaving, pace);
-      }
-      shard.compact(this::isLeaving, pace);
-      return true;
-    }
-    shard.compactAll(this::isLeaving, pace);
-    fullCompactionWanted = false;
-    if (awaited != null) {
-      confirmOnceRecorded(awaited);
-    }
-    return true;
-  }
-
-  private void confirmOnceRecorded(Requested awaited) {
-    synchronized (this) {
-      dueCompaction = awaited.equals(dueCompaction) ? null : dueCompaction;
-    }
-    lastReport.thenAccept(
-        recorded ->
-            awaited
-                .result()
-                .complete(
-                    recorded
-                        ? CommandOutcome.DONE
-                        : new CommandOutcome.Failed("the epoch is over")));
+  void setReferences(Map<StoragePath, Integer> counted) {
+    references = counted;
   }
 
   ShardAssignment assignment() {
@@ -280,20 +248,45 @@ public final class HostedShard {
     }
   }
 
-  synchronized CompletableFuture<CommandOutcome> requestFlush(long request) {
-    if (serving() == null) {
+  synchronized CompletableFuture<CommandOutcome> requestFlush(long request, Flush.Purpose purpose) {
+    Shard shard = serving();
+    if (shard == null) {
       return CompletableFuture.completedFuture(new CommandOutcome.Failed("the shard is not open"));
     }
     if (lastFlush == null || lastFlush.request() != request) {
-      // First, so that each edit is in the copy or in the flush.
-      replaceRecentEdits(host.recentEdits().newCopy());
-      CompletableFuture<CommandOutcome> done =
-          ledger.whenRecorded(true).thenApply(_ -> CommandOutcome.DONE);
+
+      CompletableFuture<Void> flushed = flushAll();
+      if (purpose == Flush.Purpose.LOAD && shard.hasLoadedFiles()) {
+        flushed = flushed.thenCompose(_ -> catchUp());
+      }
+      CompletableFuture<CommandOutcome> done = flushed.thenApply(_ -> CommandOutcome.DONE);
       done.thenRun(host.flushesObeyed()::incrementAndGet);
       lastFlush = new Requested(request, done);
-      host.flushWanted().raise();
     }
+    flushesForDeletion = purpose == Flush.Purpose.DELETION;
     return lastFlush.result();
+  }
+
+  private synchronized CompletableFuture<Void> flushAll() {
+    if (phase != Phase.GONE) { // First, so that each edit is in the copy or in the flush.
+      replaceRecentEdits(host.recentEdits().newCopy());
+    }
+    CompletableFuture<Void> recorded = ledger.whenRecorded(true);
+    host.flushWanted().raise();
+    return recorded;
+  }
+
+  /**
+   * What is written meanwhile may be too much to hand over, so a wait ends with another flush. The
+   * close that follows must not overtake the compaction's report.
+   */
+  private CompletableFuture<Void> catchUp() {
+    CompletableFuture<Boolean> waited =
+        compactions.whenCaughtUp(host.lifetime().environment().nanos());
+    host.flushWanted().raise();
+    return waited
+        .thenCompose(it -> it ? flushAll() : CompletableFuture.allOf())
+        .thenCompose(_ -> CompletableFuture.allOf(lastReport));
   }
 
   private synchronized void replaceRecentEdits(@Nullable RecentEdits next) {
@@ -303,20 +296,31 @@ public final class HostedShard {
 
   synchronized CompletableFuture<CommandOutcome> requestCompaction(long request) {
     if (serving() == null) {
-      return requestFlush(request);
+      return requestFlush(request, Flush.Purpose.ORDINARY);
     }
     if (lastCompaction == null || lastCompaction.request() != request) {
       var compaction = new Requested(request, new CompletableFuture<>());
       lastCompaction = compaction;
-      requestFlush(request).thenRun(() -> flushedFor(compaction));
+      requestFlush(request, Flush.Purpose.ORDINARY).thenRun(() -> flushedFor(compaction));
     }
     return lastCompaction.result();
   }
 
   private synchronized void flushedFor(Requested compaction) {
     if (compaction.equals(lastCompaction)) {
-      dueCompaction = compaction;
+      compactions.awaitFull(() -> confirmOnceRecorded(compaction));
     }
+  }
+
+  private void confirmOnceRecorded(Requested awaited) {
+    lastReport.thenAccept(
+        recorded ->
+            awaited
+                .result()
+                .complete(
+                    recorded
+                        ? CommandOutcome.DONE
+                        : new CommandOutcome.Failed("the epoch is over")));
   }
 
   /** Drops a shard that has taken no write and now never will; false if it is too late for that. */
@@ -443,6 +447,22 @@ public final class HostedShard {
     @Override
     public ClusterInstant agreed() {
       return host.clock().agreed();
+    }
+
+    @Override
+    public Map<StoragePath, Integer> references() {
+      return references;
+    }
+
+    @Override
+    public long reserveForCompaction(List<FileRef> inputs) {
+      return host.references().bytesOnlyOf(table(), inputs);
+    }
+
+    /** A close that cannot flush would get the server evicted, which needs more room still. */
+    @Override
+    public long reserveForFlush(List<FileRef> cleared) {
+      return mustFlush() ? Long.MAX_VALUE : host.references().bytesOnlyInTable(table(), cleared);
     }
 
     @Override

@@ -38,4 +38,8 @@ public record HostingContext(
         new AtomicLong(),
         new RecentEditsPool(memtableBytes));
   }
+
+  public FileReferences references() {
+    return new FileReferences(reports);
+  }
 }

@@ -4,10 +4,14 @@ import static java.util.Comparator.comparingInt;
 
 import io.refloat.environment.Backoff;
 import io.refloat.environment.Environment;
+import io.refloat.server.hosting.HostedShard;
 import io.refloat.server.hosting.HostingContext;
+import io.refloat.server.hosting.ShardCompactions;
 import io.refloat.server.lifecycle.ServerClock;
 import io.refloat.shard.model.Epoch;
+import io.refloat.storage.StorageSpace;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -68,47 +72,59 @@ final class CompactionScheduler {
 
   /**
    * One that is behind goes before requests, since it makes them cheaper. So does one for which an
-   * operator waits, unless shards are being recovered. The others go after. Says whether any is
-   * due.
+   * operator or a load waits, unless shards are being recovered. The others go after. On full disks
+   * they go one at a time, so that each has all the room. Says whether any is due.
    */
-  boolean startDue(List<ShardSample> sights, boolean requestsWait, boolean recovering) {
+  boolean startDue(
+      List<ShardSample> sights, StorageSpace space, boolean requestsWait, boolean recovering) {
     periodic.markDue(sights, clock.agreed().micros());
-    List<ShardSample> due =
-        sights.stream()
-            .filter(sight -> !sight.hosted().isLeaving())
-            .filter(
-                sight ->
-                    sight.hosted().wantsFullCompaction()
-                        || sight.shard().needsCompaction()
-                        || sight.shard().needsSurvey())
-            .sorted(comparingInt(ShardSample::files).reversed())
-            .toList();
-    setRate(due);
+    var due = new ArrayList<ShardSample>();
+    for (ShardSample sight : sights) {
+      ShardCompactions own = sight.hosted().compactions();
+      boolean isIdle = !running.isRunning(sight.hosted());
+      boolean isDue = !sight.hosted().isLeaving() && own.isDue(sight.shard(), space);
+      if (isIdle) {
+        own.releaseLoad(isDue, environment.nanos());
+      }
+      if (isDue) {
+        due.add(sight);
+      }
+    }
+    due.sort(comparingInt(ShardSample::files).reversed());
+    setRate(due, space);
     for (ShardSample sight : due) {
-      boolean isAwaited = sight.hosted().isCompactionAwaited() && !recovering;
+      ShardCompactions own = sight.hosted().compactions();
+      boolean isAwaited = (own.isAwaitedByOperator() || own.isAwaitedByLoad()) && !recovering;
       if (!requestsWait || isAwaited || sight.isBehind()) {
-        running.tryStart(sight.hosted(), AT_ONCE, () -> compact(sight));
+        running.tryStart(sight.hosted(), space.isFull() ? 1 : AT_ONCE, () -> compact(sight, space));
       }
     }
     return !due.isEmpty();
   }
 
-  private void compact(ShardSample sight) throws InterruptedException {
-    if (sight.hosted().compact(sight.shard(), this::pace)) {
+  private void compact(ShardSample sight, StorageSpace space) throws InterruptedException {
+    HostedShard hosted = sight.hosted();
+    if (hosted.compactions().runNext(sight.shard(), space, hosted::isLeaving, this::pace)) {
       succeeded.increment();
     }
   }
 
-  private void setRate(List<ShardSample> due) {
+  private void setRate(List<ShardSample> due, StorageSpace space) {
     var stillDue = new HashMap<Epoch, Integer>();
-    int most = 0;
+    int most = space.isFull() ? DOUBLINGS_FOR_NO_LIMIT : 0;
     for (ShardSample sight : due) {
       Epoch epoch = sight.hosted().epoch();
+      ShardCompactions own = sight.hosted().compactions();
       int atFirst = Math.min(filesWhenDue.getOrDefault(epoch, sight.files()), sight.files());
       stillDue.put(epoch, atFirst);
       most = Math.max(most, sight.files() - atFirst);
-      most = Math.max(most, sight.hosted().isCompactionAwaited() ? DOUBLINGS_FOR_AN_OPERATOR : 0);
-      most = Math.max(most, sight.files() >= FILES_FOR_NO_LIMIT ? DOUBLINGS_FOR_NO_LIMIT : 0);
+      most = Math.max(most, own.isAwaitedByOperator() ? DOUBLINGS_FOR_AN_OPERATOR : 0);
+      most =
+          Math.max(
+              most,
+              sight.files() >= FILES_FOR_NO_LIMIT || own.isAwaitedByLoad()
+                  ? DOUBLINGS_FOR_NO_LIMIT
+                  : 0);
     }
     filesWhenDue = stillDue;
     doublings = most;

@@ -122,6 +122,8 @@ public final class MaintenanceScheduler {
     queue = new FlushQueue(flushes);
     compactions = new CompactionScheduler(host, counters.compactions());
     lifetime.startDedicated("upkeep", this::lookUntilOver);
+    lifetime.start(
+        "file-references", () -> host.references().follow(shards, lifetime.environment()));
     lifetime.startDedicated(
         "run-keeper",
         new MemtableCompactor(thresholds, shards, lifetime.environment())::keepUntilInterrupted);
@@ -218,8 +220,7 @@ public final class MaintenanceScheduler {
     addOverdue(sights, busy, due);
     queue.replace(due);
     flushABequest(sights, busy);
-    hasWorkLeft =
-        !isExhausted() && compactions.startDue(sights, busy, recovering || isStarvedByBacklog());
+    hasWorkLeft = compactions.startDue(sights, space(), busy, recovering || isStarvedByBacklog());
     for (ShardSample sight : sights) {
       sight.shard().reportCompactions();
       sight.shard().watchTime();
@@ -386,6 +387,7 @@ public final class MaintenanceScheduler {
   private boolean canFlush(ShardSample sight) {
     return !flushes.isResting(sight.hosted().epoch())
         && (!isExhausted()
+            || sight.hosted().mustFlush()
             || sight.hosted().ledger().unwrittenBytes() <= StorageSpace.SMALL_FILE_BYTES);
   }
 

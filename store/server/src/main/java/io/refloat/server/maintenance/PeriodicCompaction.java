@@ -29,7 +29,7 @@ final class PeriodicCompaction {
         long period = periodOf(sight.hosted().schema());
         long offset = (long) (period * ShardJitter.of(sight.hosted().id().value()));
         if ((agreedMicros + offset) / period > (lookedMicros + offset) / period) {
-          sight.hosted().wantFullCompaction();
+          sight.hosted().compactions().wantFull();
         }
       }
       lookedMicros = agreedMicros;

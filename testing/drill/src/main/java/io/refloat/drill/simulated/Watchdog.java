@@ -38,11 +38,14 @@ final class Watchdog {
 
   private final SimulatedStore store;
   private final SimulatedNode driver;
+  private final NamedFileWatch namedFiles;
   private final Map<ShardId, SequencedSet<Long>> flushers = new HashMap<>();
 
   Watchdog(SimulatedStore store) {
     this.store = store;
     this.driver = store.simulation.driver();
+    namedFiles = new NamedFileWatch(store.storage, driver);
+    store.watchSteps(namedFiles::stepped);
   }
 
   /** Starts a thread that ends the run at the first broken invariant. */
@@ -81,9 +84,7 @@ final class Watchdog {
     return strays;
   }
 
-  /** A file that was named both before and after a listing should have been in it. */
   private void watch() {
-    Set<String> missing = Set.of();
     try {
       while (true) {
         checkNoneRunsAway();
@@ -91,10 +92,7 @@ final class Watchdog {
         if (image.isPresent()) {
           require(Invariants.violations(image.get()));
           image.get().shards().forEach(this::checkOneProcedureAtATime);
-          Set<String> named = image.get().namedFiles();
-          require(missing.stream().filter(named::contains).map(it -> it + " is missing").toList());
-          missing = new TreeSet<>(named);
-          missing.removeAll(stored());
+          namedFiles.sweepOnPaper(image.get(), stored());
         }
         driver.sleep(EVERY);
       }

@@ -27,6 +27,7 @@ import io.refloat.storage.memory.Faults;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -34,6 +35,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Operations that close shards which have taken writes since their flush. */
 class BusyShardsTest extends SnapshotTestCase {
   private static final ByteString Q = copyFromUtf8("q");
+  private static final int LOADED_BYTES = 200_000;
 
   @ParameterizedTest
   @ValueSource(strings = {"range delete", "restore", "load"})
@@ -46,42 +48,59 @@ class BusyShardsTest extends SnapshotTestCase {
   void aBusyShardIsCompactedBetweenLoadsThatComeOften(int pauseMillis) {
     run(
         it -> {
-          var value = new byte[200_000];
-          it.cluster().simulation.random().nextBytes(value);
-          it.delayFiles(Duration.ofMillis(100));
-          var ended =
-              inBackground(
-                  it,
-                  () -> {
-                    for (int i = 0; i < 20; i++) {
-                      try (BulkLoad load = BulkLoadTest.begin(it, "t")) {
-                        load.put(copyFromUtf8("3"), "f", Q, ByteString.copyFrom(value))
-                            .put("1", "f", "q", "v")
-                            .commit();
-                      }
-                      var rested = new CompletableFuture<Boolean>();
-                      it.cluster()
-                          .simulation
-                          .driver()
-                          .after(Duration.ofMillis(pauseMillis), () -> rested.complete(true));
-                      rested.join();
-                    }
-                  });
-          while (!ended.isDone()) {
-            it.put("t", "2");
-            it.cluster().sleep(Duration.ofMillis(20));
-          }
-          ended.join();
-          assertThat(it.admin().shardSizes("t").getFirst().getStoredBytes())
-              .as("the stored bytes")
-              .isLessThan(2L * value.length);
+          loadOften(it, pauseMillis);
+          assertThat(storedBytes(it)).as("the stored bytes").isLessThan(2L * LOADED_BYTES);
         });
   }
 
+  /** As a load ends, its own file and the one that it overwrites are both there. */
   @Test
-  @KnownBug(id = "BP2", failsWith = "the stored bytes")
   void alsoBetweenLoadsWithNoPause() {
-    aBusyShardIsCompactedBetweenLoadsThatComeOften(0);
+    run(
+        it -> {
+          assertThat(loadOften(it, 0))
+              .as("the most stored bytes")
+              .isLessThan(5L * LOADED_BYTES / 2);
+          it.cluster().sleep(Duration.ofSeconds(2));
+          assertThat(storedBytes(it)).as("the stored bytes").isLessThan(2L * LOADED_BYTES);
+        });
+  }
+
+  private static long storedBytes(Session it) {
+    return it.admin().shardSizes("t").getFirst().getStoredBytes();
+  }
+
+  /** Returns the most that was stored at the end of any load. */
+  private static long loadOften(Session it, int pauseMillis) throws InterruptedException {
+    var most = new AtomicLong();
+    var value = new byte[LOADED_BYTES];
+    it.cluster().simulation.random().nextBytes(value);
+    it.delayFiles(Duration.ofMillis(100));
+    var ended =
+        inBackground(
+            it,
+            () -> {
+              for (int i = 0; i < 20; i++) {
+                try (BulkLoad load = BulkLoadTest.begin(it, "t")) {
+                  load.put(copyFromUtf8("3"), "f", Q, ByteString.copyFrom(value))
+                      .put("1", "f", "q", "v")
+                      .commit();
+                }
+                most.accumulateAndGet(storedBytes(it), Math::max);
+                var rested = new CompletableFuture<Boolean>();
+                it.cluster()
+                    .simulation
+                    .driver()
+                    .after(Duration.ofMillis(pauseMillis), () -> rested.complete(true));
+                rested.join();
+              }
+            });
+    while (!ended.isDone()) {
+      it.put("t", "2");
+      it.cluster().sleep(Duration.ofMillis(20));
+    }
+    ended.join();
+    return most.get();
   }
 
   @Test

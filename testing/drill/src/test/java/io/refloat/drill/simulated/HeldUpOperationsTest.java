@@ -19,7 +19,6 @@ import io.refloat.client.RowChange;
 import io.refloat.client.ShardInfo;
 import io.refloat.client.Table;
 import io.refloat.coordinator.balancing.BalancerSettings;
-import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.storage.StoragePath;
 import io.refloat.storage.memory.Faults;
@@ -117,7 +116,6 @@ class HeldUpOperationsTest extends SnapshotTestCase {
   }
 
   @Test
-  @KnownBug(id = "CO20", failsWith = "files of the purged rows")
   void aPurgingTruncationMakesRoomThoughItsShardRemembersManyTokens() {
     purgeOnExhaustedDisks(true);
   }

@@ -1,0 +1,172 @@
+package io.refloat.drill.simulated;
+
+import static com.google.protobuf.ByteString.copyFromUtf8;
+import static io.refloat.client.OperationRequest.compactTable;
+import static io.refloat.client.OperationRequest.createSnapshot;
+import static io.refloat.client.OperationRequest.deleteRange;
+import static io.refloat.client.OperationRequest.deleteSnapshot;
+import static io.refloat.client.OperationRequest.dropTable;
+import static io.refloat.client.OperationRequest.undropTable;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.refloat.client.RowChange;
+import io.refloat.client.Table;
+import io.refloat.protocol.admin.Operation;
+import java.time.Duration;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** On full disks, whatever deletes data may use the rest of the reserve, and nothing else may. */
+class MakingRoomTest extends SnapshotTestCase {
+  private static final int MB = 1 << 20;
+
+  /** The reserve is then 16 MB, and disks are exhausted when half of that is left. */
+  private static final long CAPACITY = 64 * MB;
+
+  @Test
+  void deletingHalfOfAShardThatIsLargerThanTheReserveLetsWritesResume() {
+    run(
+        it -> {
+          Table table = createCompacted(it);
+          leaveFree(it, 15 * MB);
+          assertThat(it.cluster().status().getStorageFull()).isTrue();
+
+          IntStream.range(0, 10).forEach(i -> table.write(RowChange.of(key(2 * i)).deleteRow()));
+
+          it.cluster().await("there is room", () -> !it.cluster().status().getStorageFull());
+          assertThat(it.rows("large")).hasSize(10);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void soDoesARangeDeleteOnExhaustedDisks(boolean purging) {
+    run(
+        it -> {
+          Table table = createCompacted(it);
+          table.write(noise(key(20), 2 * MB));
+          leaveFree(it, 7 * MB);
+
+          var delete = deleteRange("large", copyFromUtf8(key(3)), ByteString.EMPTY);
+          it.run(purging ? delete.purging() : delete);
+
+          it.cluster().sleep(Duration.ofSeconds(90));
+          assertThat(it.cluster().status().getStorageFull()).as("storage is full").isFalse();
+          assertThat(it.rows("large")).hasSize(3);
+        });
+  }
+
+  @Test
+  void aRewriteOfFilesThatASnapshotKeepsLeavesTheReserveAlone() {
+    run(
+        it -> {
+          createCompacted(it);
+          it.run(createSnapshot("large", "s"));
+          it.cluster().sleep(Duration.ofSeconds(30));
+          leaveFree(it, 7 * MB);
+          long before = it.cluster().storage.usedBytes();
+
+          it.run(deleteRange("large", copyFromUtf8(key(5)), ByteString.EMPTY).purging());
+          it.cluster().sleep(Duration.ofSeconds(90));
+          assertThat(it.cluster().storage.usedBytes()).isLessThan(before + MB);
+
+          it.run(deleteSnapshot("s"));
+          it.cluster().sleep(Duration.ofSeconds(90));
+          assertThat(it.cluster().status().getStorageFull()).as("storage is full").isFalse();
+        });
+  }
+
+  /** The disks are exhausted, or are only too full for an ordinary flush. */
+  @ParameterizedTest
+  @ValueSource(ints = {5, 9})
+  void aDropAmidAnAbsenceFlushesIntoTheReserveAndKeepsItsUndo(int freeMb) {
+    run(
+        it -> {
+          createLarge(it, 3);
+          it.cluster().storage.setLacksNodes(true);
+          leaveFree(it, freeMb * MB);
+
+          it.run(dropTable("large"));
+
+          assertNobodyIsEvicted(it, () -> it.run(undropTable("large")));
+          assertThat(it.rows("large")).hasSize(3);
+        });
+  }
+
+  @Test
+  void alsoIfDisksAreExhaustedAmidIt() {
+    run(
+        it -> {
+          createLarge(it, 3);
+          it.delayFiles(Duration.ofSeconds(3));
+          long drop = it.admin().submit(dropTable("large"));
+          it.cluster().sleep(Duration.ofSeconds(1));
+          it.cluster().storage.setLacksNodes(true);
+          leaveFree(it, 5 * MB);
+
+          assertNobodyIsEvicted(it, () -> it.admin().await(drop));
+          assertThat(it.admin().undoOf(drop)).isPresent();
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void oneWhoseFlushExceedsAllThatIsLeftOfFullDisksGetsNobodyEvicted(boolean lacksNodes) {
+    run(
+        it -> {
+          createLarge(it, 10);
+          it.cluster().storage.setLacksNodes(lacksNodes);
+          leaveFree(it, 9 * MB);
+
+          long drop = it.admin().submit(dropTable("large"));
+
+          assertNobodyIsEvicted(it, () -> {});
+          assertThat(it.admin().operation(drop).getState())
+              .isEqualTo(lacksNodes ? Operation.State.ROLLED_BACK : Operation.State.COMPLETED);
+        });
+  }
+
+  private static void assertNobodyIsEvicted(Session it, Runnable meanwhile)
+      throws InterruptedException {
+    meanwhile.run();
+    it.cluster().sleep(Duration.ofSeconds(50));
+    assertThat(it.cluster().status().getRecoveriesList())
+        .as("recoveries of healthy servers")
+        .isEmpty();
+  }
+
+  /** Its logs have gone, so that they free nothing later. */
+  private static Table createCompacted(Session it) throws InterruptedException {
+    Table table = createLarge(it, 20);
+    it.run(compactTable("large"));
+    it.cluster().restartAll(it.cluster().storage);
+    it.cluster().sleep(Duration.ofSeconds(60));
+    return table;
+  }
+
+  private static Table createLarge(Session it, int rows) {
+    Table table = it.cluster().create("large", 1);
+    IntStream.range(0, rows).forEach(i -> table.write(noise(key(i), MB)));
+    return table;
+  }
+
+  private static void leaveFree(Session it, long bytes) throws InterruptedException {
+    it.cluster().storage.setCapacity(CAPACITY);
+    it.cluster().storage.leaveFree(bytes);
+    it.cluster().sleep(Duration.ofSeconds(2));
+  }
+
+  private static String key(int row) {
+    return "%02d".formatted(row);
+  }
+
+  private static RowChange noise(String row, int bytes) {
+    var value = new byte[bytes];
+    new Random(row.hashCode()).nextBytes(value);
+    return RowChange.of(row).put("f", ByteString.EMPTY, ByteString.copyFrom(value));
+  }
+}
