@@ -50,7 +50,7 @@ We thought that a whole cure needed a stored record of each row's timestamp in e
 A put goes either above the shard's floor or, while that is far ahead, above its own row. Each way now has one rule that keeps it clear of every load.
 
 - **Above the floor.** The floor is logged whenever a load is given a timestamp, and not only if that is ahead of the clock. Every shard that inherits the edit replays it, whatever its row, as it does a horizon. Like a horizon, it causes no flush.
-- **Above the row.** Loads take only multiples of 16, in the table's unit, and such a put skips those. It needs to know nothing of any load, so deletes, steps and moves do not matter. The timestamp that was left free is gone.
+- **Above the row.** Loads take only every sixteenth of the table's timestamps, and such a put skips those. It needs to know nothing of any load, so deletes, steps and moves do not matter. The timestamp that was left free is gone.
 - **Two loads** are kept apart by the floor, unless that is far ahead. The coordinator then gives the second no timestamp for those rows, and its first cell that needs one fails it, with the reason. Cells with their own timestamps are taken.
 
 No stored form changed. A server of the last release stamps as it used to, so the cure holds once every server has been upgraded.

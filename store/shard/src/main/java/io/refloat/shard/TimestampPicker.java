@@ -153,7 +153,7 @@ final class TimestampPicker {
   }
 
   private static boolean isForLoads(long micros, Schema schema) {
-    return (schema.hasWholeMillis() ? micros / 1_000 : micros) % LOADS_TURN == 0;
+    return (schema.hasWholeMillis() ? micros / 1_000 : micros) % LOADS_TURN == LOADS_TURN - 1;
   }
 
   private boolean isFloorAheadOf(long nowMicros) {
