@@ -22,9 +22,6 @@ final class Damage {
   /** Those that took writes while there were too few racks to spread them over three. */
   private final Set<Node> withThinCopies = new HashSet<>();
 
-  private final Set<Node> filled = new HashSet<>();
-  private final Set<Node> everOut = new HashSet<>();
-
   private Set<Node> out = Set.of();
 
   Damage(Layout layout) {
@@ -47,20 +44,6 @@ final class Damage {
     }
   }
 
-  /**
-   * Takes in a fault that is about to begin, and says whether storage may rightly be called full
-   * from now on. A node that is back counts only once the others have heard of it, which a storm
-   * can put off. So each counts as out for the rest of the storm.
-   */
-  boolean mayLackRoomAfter(Fault next) {
-    everOut.addAll(next.disabled());
-    filled.addAll(next.harm() == Harm.FULL_DISK ? next.victims() : List.of());
-    List<Node> all = layout.withRole(Role.FILE_NODE);
-    long racks =
-        all.stream().filter(it -> !everOut.contains(it)).map(Node::rack).distinct().count();
-    return racks < COPIES && all.stream().anyMatch(filled::contains);
-  }
-
   boolean spoiltTheDiskOf(Node node) {
     return spoilt.contains(node);
   }
@@ -73,7 +56,7 @@ final class Damage {
   }
 
   /** A member that was restarted joins only once it hears more than half of the others. */
-  private boolean leavesTheCatalog() {
+  boolean leavesTheCatalog() {
     List<Node> sound = sound(Role.CATALOG);
     int members = layout.catalog().size();
     long spoiltAndUp = sound.stream().filter(spoilt::contains).count();

@@ -154,6 +154,7 @@ final class Season {
     }
     load.startTraffic();
     load.startOperations(BETWEEN_OPERATIONS);
+    model.expectFullDisksWhile(load.setbacks()::disksMayBeFull);
     model.start();
   }
 

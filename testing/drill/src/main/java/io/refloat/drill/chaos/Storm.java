@@ -1,5 +1,6 @@
 package io.refloat.drill.chaos;
 
+import java.util.stream.Stream;
 import io.refloat.drill.DrillRun;
 import io.refloat.drill.chaos.Lookout.Moment;
 import io.refloat.drill.chaos.ServerWatch.Work;
@@ -51,10 +52,12 @@ final class Storm {
   private final Parts parts;
   private final List<Node> weakDisks;
   private final Damage damage;
+  private final RoomWatch room;
   private final Canaries canaries;
   private final Queue<Ending> endings =
       new PriorityQueue<>(Comparator.comparingLong(Ending::dueNanos));
   private long accountedUntil;
+  private boolean mayHaveRefused;
 
   /** Begins on a whole cluster. Only {@code weakDisks} may lose what they have synced. */
   Storm(Parts parts, Layout layout, List<Node> weakDisks) {
@@ -63,6 +66,8 @@ final class Storm {
     this.load = parts.load();
     this.weakDisks = weakDisks;
     this.damage = new Damage(layout);
+    this.room = new RoomWatch(layout);
+    load.setbacks().expectFullDisksWhile(() -> room.mayLackRoom(load.now()));
     this.canaries = load.plantCanaries(load.shards().stream().map(Load::rowsOf).toList());
   }
 
@@ -101,11 +106,11 @@ final class Storm {
 
   /** For a cluster that is whole again. From then on, nothing may be refused for lack of room. */
   void demandRoom() throws IOException, InterruptedException {
-    if (load.setbacks().disksMayBeFull()) {
+    if (mayHaveRefused) {
       demandService();
       pass(LAST_REFUSALS, () -> false);
-      load.setbacks().expectFullDisks(false);
     }
+    load.setbacks().expectFullDisks(false);
   }
 
   boolean spoiltTheDiskOf(Node node) {
@@ -143,7 +148,8 @@ final class Storm {
     List<Moment> during = parts.tally().count(fault, parts.lookout());
     note("begins " + fault + (during.isEmpty() ? "" : ", during " + during));
     for (Fault part : partsOf(fault)) {
-      load.setbacks().expectFullDisks(damage.mayLackRoomAfter(part));
+      room.update(Stream.concat(parts.troubles().inForce().stream(), Stream.of(part)).toList(), load.now());
+      mayHaveRefused |= load.setbacks().disksMayBeFull();
       parts.troubles().begin(part);
       endings.add(new Ending(load.now() + part.length().toNanos(), part));
     }
@@ -185,6 +191,7 @@ final class Storm {
     }
     accountedUntil = sinceLast.to();
     damage.update(parts.troubles().inForce());
+    room.update(parts.troubles().inForce(), load.now());
   }
 
   /** Lets time pass until {@code enough} or for {@code longest}, ending faults as they fall due. */

@@ -212,7 +212,7 @@ final class CheckedRequests {
     boolean noSuchFamily =
         failure.code() == Code.INVALID
             && familiesNamed.anyMatch(family -> schema.mayBeDropped(family, sent));
-    if (!noSuchFamily && !ModelLedger.isPassing(failure)) {
+    if (!noSuchFamily && !ledger.isPassing(failure)) {
       throw new Mismatch(
           Promise.VALID_REQUEST,
           "a valid request failed as " + failure.code() + ": " + failure.getMessage());

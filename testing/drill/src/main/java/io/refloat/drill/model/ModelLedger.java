@@ -1,5 +1,6 @@
 package io.refloat.drill.model;
 
+import java.util.function.BooleanSupplier;
 import io.refloat.client.RefloatException;
 import io.refloat.drill.history.Violation;
 import io.refloat.environment.Environment;
@@ -17,6 +18,7 @@ final class ModelLedger {
 
   final Environment environment;
   final TimeOff timeOff;
+  volatile BooleanSupplier disksMayBeFull = () -> true;
   private final Consumer<Violation> violations;
   private final long startMicros;
   private final long startNanos;
@@ -53,9 +55,10 @@ final class ModelLedger {
   }
 
   /** Whether faults, load or full disks can explain the failure. */
-  static boolean isPassing(RefloatException failure) {
+  boolean isPassing(RefloatException failure) {
     return switch (failure.code()) {
       case INVALID, NOT_FOUND, ALREADY_EXISTS, ROW_TOO_LARGE, INTERNAL -> false;
+      case STORAGE_FULL -> disksMayBeFull.getAsBoolean();
       default -> true;
     };
   }

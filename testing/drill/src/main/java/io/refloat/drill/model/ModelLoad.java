@@ -1,5 +1,6 @@
 package io.refloat.drill.model;
 
+import java.util.function.BooleanSupplier;
 import com.google.common.base.Throwables;
 import io.refloat.client.Family;
 import io.refloat.client.RefloatClient;
@@ -58,6 +59,11 @@ public final class ModelLoad implements AutoCloseable {
       workers.add(
           new ModelWorker(number, plan, client.table(plan.table()), table, ledger, random.split()));
     }
+  }
+
+  /** From now on, a refusal for lack of room breaks a promise unless {@code mayBeFull} allows it. */
+  public void expectFullDisksWhile(BooleanSupplier mayBeFull) {
+    ledger.disksMayBeFull = mayBeFull;
   }
 
   public void start() {

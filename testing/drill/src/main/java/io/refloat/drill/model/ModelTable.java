@@ -125,7 +125,7 @@ final class ModelTable {
       try {
         return call.get();
       } catch (RefloatException e) {
-        if (!ModelLedger.isPassing(e)) {
+        if (!ledger.isPassing(e)) {
           throw e;
         }
         environment.sleep(RETRY_AFTER);

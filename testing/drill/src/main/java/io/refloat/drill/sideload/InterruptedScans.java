@@ -68,7 +68,9 @@ public final class InterruptedScans {
       }
       return true;
     } catch (RefloatException e) {
-      if (!load.isPassing(e)) {
+      if (e.code() == RefloatException.Code.STORAGE_FULL) {
+        load.broke(Promise.VALID_REQUEST, "a scan was refused for lack of room: " + e);
+      } else if (!load.isPassing(e)) {
         throw e;
       }
       return false;

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 /** An outage is excused only when the faults leave too little to serve with. */
 class DamageTest {
-  private static final Layout LAYOUT = layout(new ClusterShape(5, 4, 5, 2));
+  static final Layout LAYOUT = layout(new ClusterShape(5, 4, 5, 2));
 
   private final Damage damage = new Damage(LAYOUT);
 
@@ -60,24 +60,16 @@ class DamageTest {
     }
   }
 
-  @Test
-  void storageMayBeCalledFullOnlyOnceADiskWasFilledAndUnderThreeRacksHaveRoom() {
-    assertThat(damage.mayLackRoomAfter(racks(Harm.FULL_DISK, "rack-1", "rack-2"))).isFalse();
-    assertThat(damage.mayLackRoomAfter(racks(Harm.CLOCK_JUMP, "rack-3"))).isFalse();
-    assertThat(damage.mayLackRoomAfter(racks(Harm.KILL, "rack-3"))).isTrue();
-    assertThat(new Damage(LAYOUT).mayLackRoomAfter(fault(Harm.KILL, LAYOUT.nodes()))).isFalse();
-  }
-
   private boolean serves(Fault... faults) {
     damage.update(List.of(faults));
     return damage.leavesEnoughToServe();
   }
 
-  private static Fault racks(Harm harm, String... racks) {
+  static Fault racks(Harm harm, String... racks) {
     return fault(harm, Stream.of(racks).flatMap(rack -> LAYOUT.inRack(rack).stream()).toList());
   }
 
-  private static Fault fault(Harm harm, List<Node> victims) {
+  static Fault fault(Harm harm, List<Node> victims) {
     return new Fault(harm, victims, Duration.ZERO, List.of(), Duration.ZERO);
   }
 
