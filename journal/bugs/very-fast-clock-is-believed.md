@@ -1,6 +1,6 @@
 # A monotonic clock that runs at many times its rate expires cells early
 
-Id: C48. Status: open.
+Id: C48. Status: early expiry is fixed on the last of several machines. The rest is stated in the manual, not fixed.
 
 Found by: the developer, in virtual time, while attacking the fix of [C46](quick-small-leaps-add-up.md).
 
@@ -112,11 +112,25 @@ A reader then found that a lead which falls and rises was counted each time, as 
 
 The price falls only on a lone machine: a writer whose delay keeps growing, or that is suspended twice in quick succession, puts expiry off by as much.
 
+## The last of several machines
+
+A cluster that *has* other machines need not believe its last one. It can wait, and ageing nothing meanwhile loses nothing.
+So when the time is decided with no other machine's clock, whatever no client has borne out counts as gain (`ClockGain.unchecked`). The steps that make up for a gain were there already, so this adds no source of time and no stored form.
+The procedure log's clock now leaves out the same steps, which keeps undo and tokens. It does so on a cluster of one machine too, as far as a client shows a gain.
+
+- It counts only when the time is *decided* alone. A server that is merely cut off decides nothing, or each partition would make every cell younger.
+- A server that a coordinator still tells the time leaves the counting to it. Our first draft let each count for itself. An idle client compares clocks only with the coordinator, so a server can find gain though a sound client is connected.
+
+**Cost.** A sound last machine with no client elsewhere expires nothing, and cells are then late by that long, as after an outage. An abandoned load keeps its lock meanwhile, until somebody cancels it. A client that has only used `Admin` shows no clock. The coordinator records a step about every 0.75 s.
+After a day the missing machines are forgotten, and the machine is a cluster of one.
+
+**Tests.** `LoneMachineTest.onTheLastOfSeveralMachinesCellsStopAgeingUntilAnotherClockAnswers` and `norDoesAnUndoAgeOnThatMachine` failed without it. In the second, an undo had aged by four minutes in one.
+
 ## What is left
 
-1. **What the clock gains while no other machine shows it a rate.** Nobody is connected, or only readers from before version 7, whose reads and calls for maps carry no clock. For a clock that is shown in passing, it is the gain since the last showing, and a first gap until the next one.
+1. **On a cluster of one machine, what the clock gains while no other machine shows it a rate.** Nobody is connected, or only readers from before version 7, whose reads and calls for maps carry no clock. For a clock that is shown in passing, it is the gain since the last showing, and a first gap until the next one.
    In each case the machine sees what a sound one sees in a longer time, beside a client that was silent or suspended. An idle client of today joins in within 3 s of the node's clock.
-   `LoneMachineTest.cellsLastThoughNoClientIsConnected` is expected to fail.
+   `LoneMachineTest.withNoClientConnectedCellsGoEarlyByWhatItsClockGainsAndNoMore` asserts that bound.
 2. **Timestamps are ahead** (18.2, 3.7 and 7.1 s in the three seeds). A fast machine with a sound client sees the same as a sound machine with a slow one, and here neither choice is harmless.
    Several clients that agree are no majority: nothing shows that they have separate hosts, and whoever may read could pass for many and set every timestamp back.
 

@@ -187,6 +187,7 @@ public final class AnchoredClock {
     }
     if (own != null) {
       step(steps);
+      gain.told();
     }
     return own != null;
   }
@@ -220,11 +221,11 @@ public final class AnchoredClock {
           error > 0 ? "gained" : "lost",
           Math.abs(error) / 1_000_000);
     }
-    for (ClockReading reading : readings) {
-      if (!reading.machine().equals(machine)) {
-        secondedAt = judged.monotonic();
-        gain.seconded();
-      }
+    if (readings.stream().anyMatch(it -> !it.machine().equals(machine))) {
+      secondedAt = judged.monotonic();
+      gain.seconded();
+    } else if (!isOnlyMachine) {
+      gain.unchecked();
     }
     dropWrongAnchors(readings, decided, error > limits.agreement());
     others.settle(decided, askedAt, now().evenSince());

@@ -14,6 +14,8 @@ import java.util.OptionalLong;
  * <p>A client brings back each reading that it is given, with its own clock. That bounds the offset
  * between the two, so no delay can pass for a gain. Older or short-lived clients show their clocks
  * only in passing. That bounds the offset from one side, so a delay that keeps growing does.
+ *
+ * <p>On the last of several machines, time that no client has borne out counts as gain too.
  */
 public final class ClockGain {
   /** Any of them may be the only sound one. This only bounds the memory. */
@@ -68,6 +70,9 @@ public final class ClockGain {
   /** {@link #elapsed} less {@link #counted} when another machine last had a say. */
   private long undisputed;
 
+  /** The same when another machine or a client last bore it out. */
+  private long borneOut;
+
   ClockGain(LocalClock local, ClockLimits limits) {
     this.local = local;
     this.limits = limits;
@@ -82,6 +87,23 @@ public final class ClockGain {
   /** Another machine has checked the running time, so no client can dispute what has passed. */
   synchronized void seconded() {
     undisputed = elapsed - counted;
+    borneOut = undisputed;
+  }
+
+  /** A coordinator has told the time. It hears every client, so it counts what none bears out. */
+  synchronized void told() {
+    borneOut = elapsed - counted;
+  }
+
+  /** The running time has been decided with no other machine, though the cluster has several. */
+  synchronized void unchecked() {
+    // A connected client is heard at least this often.
+    count(Math.max(elapsed - counted - borneOut - limits.skew() - limits.period(), 0));
+  }
+
+  private void count(long gain) {
+    counted += gain;
+    unrecorded = unrecorded() + gain;
   }
 
   /** A reading for a client to bring back. */
@@ -162,6 +184,7 @@ public final class ClockGain {
         Math.max(-ran, 0) + Math.max(looked.steps().lowestShift() - now.steps().lowestShift(), 0);
     counted += Math.max(madeUp - unrecorded, 0);
     undisputed = Math.min(undisputed, elapsed - counted);
+    borneOut = Math.min(borneOut, elapsed - counted);
     unrecorded = Math.max(unrecorded - madeUp, 0);
     looked = now;
   }
@@ -210,9 +233,9 @@ public final class ClockGain {
       }
       if (!isGap) {
         gain = Math.min(gain, elapsed - counted - undisputed);
-        counted += gain;
+        count(gain);
+        borneOut = silence > 0 ? elapsed - counted : borneOut;
         mayHaveBeenDelay = isInPassing ? Math.min(mayHaveBeenDelay + gain, 2 * limits.skew()) : 0;
-        unrecorded = unrecorded() + gain;
       }
       if (goesOn || (isGap && comparisonsLeft == 0)) {
         leadAfterGap = lead.most();

@@ -60,6 +60,7 @@ final class ClusterClock {
   private boolean hasDecided;
   private long decidedAt;
   private long decidedMicros;
+  private long madeUpMicros;
 
   /** The report of the greatest gain, among those that go with the present steps. */
   private ClockReport gained = ClockReport.getDefaultInstance();
@@ -88,6 +89,11 @@ final class ClusterClock {
 
   long decidedMicros() {
     return decidedMicros;
+  }
+
+  /** The gain that steps have taken off the ages of cells in this term. */
+  long madeUpMicros() {
+    return madeUpMicros;
   }
 
   /** Whether it is another machine's clock or, in a cluster of one machine, another process's. */
@@ -250,6 +256,7 @@ final class ClusterClock {
     long gain = unrecordedGain();
     if (gain > limits.gap()) {
       vote.makeUpFor(gain, now, stakes);
+      madeUpMicros += gain;
     }
     boolean isDue =
         !vote.steps().equals(latest.steps())

@@ -30,10 +30,11 @@ public final class EnginePace {
     return new Leader.Believed(ofLog.advance(passed), ofDeadlines.advance(passed));
   }
 
-  void decided(long runningMicros, boolean isSeconded) {
+  /** The log's clock leaves out what this machine's has gained, as the ages of cells do. */
+  void decided(long runningMicros, long gainMicros, boolean isSeconded) {
     ofDeadlines.follow(runningMicros);
     if (isSeconded) {
-      ofLog.follow(runningMicros);
+      ofLog.follow(runningMicros - gainMicros);
     } else {
       ofLog.stopFollowing();
     }

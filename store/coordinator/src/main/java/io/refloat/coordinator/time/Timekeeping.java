@@ -277,10 +277,10 @@ public final class Timekeeping {
     clock()
         .decided(round, Stakes.in(state), isStepComplete)
         .ifPresent(it -> record(transaction, it));
-    // A last machine that serves must go by its own clock, or no load's lease would end.
+    // A last machine that serves goes on as its cells age, or no load's lease would end.
     boolean isSeconded =
         !answers.isEmpty() || result.readings().stream().anyMatch(clock()::isWitness);
-    host.pace().decided(clock().decidedMicros(), isSeconded);
+    host.pace().decided(clock().decidedMicros(), clock().madeUpMicros(), isSeconded);
     if (wasForNewcomers) {
       poll(isPollDue);
     }
@@ -314,7 +314,7 @@ public final class Timekeeping {
             coldStart -> {
               sharedAnchors = List.of();
               record(transaction, coldStart);
-              host.pace().decided(clock().decidedMicros(), false);
+              host.pace().decided(clock().decidedMicros(), 0, false);
               servers().voidAnchors();
               answered.forEach(it -> servers().heard(it, false, false));
               poll(true);

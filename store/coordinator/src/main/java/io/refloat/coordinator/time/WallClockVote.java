@@ -65,13 +65,13 @@ final class WallClockVote {
     steps = steps.completedAt(runningMicros);
   }
 
-  /** Takes what the running time has gained on clients' clocks off the age of every cell. */
+  /** Takes what the running time has gained on other clocks off the age of every cell. */
   void makeUpFor(long gainMicros, LocalClock.State now, Stakes stakes) {
     steps = steps.afterGain(gainMicros).shortenedAt(now.running(), stakes.ages());
     if (now.running() - gainedMicros > limits.settling()) {
       log.warn(
-          "This machine's clock runs faster than a client's, and no other machine can say which is"
-              + " right. Cells age at the slower rate");
+          "No other machine checks this one's clock, so cells age only as far as a client's clock"
+              + " bears it out");
     }
     gainedMicros = now.running();
   }

@@ -1,5 +1,9 @@
 package io.refloat.drill.simulated;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import java.time.temporal.ChronoUnit;
+import io.refloat.client.OperationRequest;
+import io.refloat.client.Admin;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,7 +16,6 @@ import io.refloat.drill.simulated.Machines.Machine;
 import io.refloat.drill.simulated.Machines.Storage;
 import io.refloat.drill.simulated.RunningTimeTest.Cluster;
 import io.refloat.drill.simulated.RunningTimeTest.Script;
-import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.clock.CompareRequest;
 import io.refloat.protocol.data.WriteRequest;
@@ -239,17 +242,114 @@ class LoneMachineTest {
 
   /** The machine sees the same as a sound one does in twice the time. */
   @Test
-  @KnownBug(id = "C48", failsWith = "[for a new client]")
-  void cellsLastThoughNoClientIsConnected() {
+  void withNoClientConnectedCellsGoEarlyByWhatItsClockGainsAndNoMore() {
     run(
         cluster -> {
           cluster.machines.client.close();
           runAt(cluster, 2);
-          cluster.sleep(AGE.minusSeconds(10));
+          cluster.sleep(ofSeconds(10));
+          runAt(cluster, 1);
+          var table = cluster.machines.clientOn(cluster.simulation.node("client")).table("t");
+
+          cluster.sleep(AGE.minusSeconds(22));
+          assertThat(table.get("r")).as("before its limit less the gain").isPresent();
+          cluster.sleep(ofSeconds(4));
+          assertThat(table.get("r")).as("after that").isEmpty();
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"WITHOUT_CLOCKS", "ON_THE_SAME_MACHINES"})
+  void onTheLastOfSeveralMachinesCellsStopAgeingUntilAnotherClockAnswers(Storage storage) {
+    runOnTheLastOfThree(
+        storage,
+        cluster -> {
+          cluster.put("r");
+          cluster.machines.client.close();
+          runAt(cluster, 4);
+          cluster.sleep(AGE);
           runAt(cluster, 1);
 
           var table = cluster.machines.clientOn(cluster.simulation.node("client")).table("t");
           assertThat(table.get("r")).as("for a new client").isPresent();
+          cluster.sleep(AGE.plusSeconds(5));
+          assertThat(table.get("r")).as("a limit after that client came").isEmpty();
+        });
+  }
+
+  @Test
+  void norDoTheyAgeWithoutItsCoordinator() {
+    runOnTheLastOfThree(
+        Storage.WITHOUT_CLOCKS,
+        cluster -> {
+          cluster.put("r");
+          cluster.machines.client.close();
+          only(cluster).killCoordinator();
+          runAt(cluster, 4);
+          cluster.sleep(AGE);
+          runAt(cluster, 1);
+          only(cluster).restore();
+
+          var table = cluster.machines.clientOn(cluster.simulation.node("client")).table("t");
+          assertThat(table.get("r")).isPresent();
+        });
+  }
+
+  @Test
+  void theyAgeAgainOnceTheOtherMachinesAreBack() {
+    runOnTheLastOfThree(
+        Storage.WITHOUT_CLOCKS,
+        cluster -> {
+          cluster.put("r");
+          cluster.machines.client.close();
+          cluster.sleep(AGE.multipliedBy(2));
+          cluster.start(Duration.ZERO, 1, 2);
+          cluster.sleep(AGE.plusSeconds(5));
+
+          var table = cluster.machines.clientOn(cluster.simulation.node("client")).table("t");
+          assertThat(table.get("r")).isEmpty();
+        });
+  }
+
+  /** Tokens go by the same clock. */
+  @Test
+  void norDoesAnUndoAgeOnThatMachine() {
+    runOnTheLastOfThree(
+        Storage.WITHOUT_CLOCKS,
+        cluster -> {
+          Admin admin = cluster.machines.client.admin();
+          admin.run(OperationRequest.truncateTable("t"));
+          Duration before = undoLeft(cluster, admin);
+          cluster.machines.client.close();
+          runAt(cluster, 4);
+          cluster.sleep(Duration.ofMinutes(1));
+          runAt(cluster, 1);
+
+          RefloatClient client = cluster.machines.clientOn(cluster.simulation.node("client"));
+          client.table("t").get("r");
+          admin = client.admin();
+          assertThat(before.minus(undoLeft(cluster, admin))).isLessThan(ofSeconds(15));
+          cluster.sleep(Duration.ofMinutes(1));
+          assertThat(before.minus(undoLeft(cluster, admin)))
+              .as("a minute after a client came")
+              .isBetween(ofSeconds(55), ofSeconds(75));
+        });
+  }
+
+  private static Duration undoLeft(Cluster cluster, Admin admin) {
+    long expires = admin.snapshots().getFirst().getExpiresMicros();
+    return Duration.of(expires - only(cluster).coordinator().wallMicros(), ChronoUnit.MICROS);
+  }
+
+  private static void runOnTheLastOfThree(Storage storage, Script script) {
+    Simulation.run(
+        1,
+        it -> {
+          var cluster = new Cluster(it, new Machines(it, 3, storage), AGE);
+          cluster.put("connects the client");
+          cluster.machines.all.stream().skip(1).forEach(Machine::cutPower);
+          cluster.sleep(ofSeconds(40));
+          script.run(cluster);
         });
   }
 
