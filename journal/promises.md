@@ -103,9 +103,9 @@ merges and moves in between, while wall clocks jump. The wide run also draws up 
 
 | name | promise | broken if an answer shows |
 |---|---|---|
-| `LATEST_WRITE` | A version is there until it is deleted, replaced or hidden by a limit, whatever one machine's clock says. A put after a delete, or after a limit was raised, is not hidden by either (D) | a version missing that is over 5 s from expiring, and among as many as its family keeps; a condition that did not see the newest. **Broken** by the open bug [C48](bugs/very-fast-clock-is-believed.md), and for a cell that a client stamped by [C1](bugs/timestamps-without-right-clocks.md) |
-| `GONE_FOR_GOOD` | A put with the same timestamp replaces that version. What a limit has once hidden never comes back, so no read depends on when a flush or compaction ran. While an alteration is in progress, either limit may apply (D) | a version that was deleted or replaced, that expired over 5 s ago (but see below), that a former limit must have hidden, or that an earlier read found gone. The 5 s are **broken** by the open bug [C1](bugs/timestamps-without-right-clocks.md) |
-| `TRUE_TIME` | A timestamp that a server picks is near the true time, and never goes back in its row (D, P) | one that is over 5 s off (but see below), or below that of an earlier change. **Broken** by the open bugs [C1](bugs/timestamps-without-right-clocks.md), [C44](bugs/woken-machine-stamps-in-the-past.md) and [C48](bugs/very-fast-clock-is-believed.md) |
+| `LATEST_WRITE` | A version is there until it is deleted, replaced or hidden by a limit, whatever one machine's clock says. A put after a delete, or after a limit was raised, is not hidden by either (D) | a version missing that is over 5 s from expiring, and among as many as its family keeps; a condition that did not see the newest. **Limited** by [C48](bugs/very-fast-clock-is-believed.md), and for a cell that a client stamped by [C1](bugs/timestamps-without-right-clocks.md) |
+| `GONE_FOR_GOOD` | A put with the same timestamp replaces that version. What a limit has once hidden never comes back, so no read depends on when a flush or compaction ran. While an alteration is in progress, either limit may apply (D) | a version that was deleted or replaced, that expired over 5 s ago (but see below), that a former limit must have hidden, or that an earlier read found gone. The 5 s are **limited** by [C1](bugs/timestamps-without-right-clocks.md) |
+| `TRUE_TIME` | A timestamp that a server picks is near the true time, and never goes back in its row (D, P) | one that is over 5 s off (but see below), or below that of an earlier change. **Limited** by [C1](bugs/timestamps-without-right-clocks.md), [C44](bugs/woken-machine-stamps-in-the-past.md) and [C48](bugs/very-fast-clock-is-believed.md) |
 | `SELECTED_CELLS` | A read gives what was selected, in order (P) | a column, a version or a timestamp that was not asked for; cells out of order |
 | `ATOMIC_ROW` | A get or a scan gives a row of any width as of one instant (P) | a get, sent during a write, that is neither the row before it nor the row after it |
 | `COMPLETE_SCAN` | A scan in pieces skips nothing that was not touched meanwhile (P) | a missing row, or (as `LATEST_WRITE`) a missing family |
@@ -143,7 +143,7 @@ The model (`TimeOff`) counts such an outage from the last answer before it to th
 | With TLS, no port answers a caller without a valid certificate of the cluster's authority, and each role may do only what [operations.md](../docs/operating/security.md) lists. Without it a node listens beyond loopback only if given `--insecure` (C) | `SecureClusterTest`, `MutualTlsTest`, `CertificateExpiryTest`, `NodeOptionsTest`; any drill with `--tls` |
 | The console obeys the same roles, and records who cancels. No foreign web page can cancel through it, frame it or read it, and no key or name becomes markup. An open page follows the loss of the rack that serves it (C) | `ConsoleInBrowserTest`, `ConsoleTest`, `SecureClusterTest` |
 | An operation keeps the name of its submitter through takeovers. `check` finds a missing file, and nothing in a sound cluster. Every metric that an alert or the dashboard names exists (C) | `ObservabilityTest`, `SnapshotsTest`, `SecureClusterTest` |
-| No valid or invalid request ends a process, or spoils another client's answers (D) | `drill hostile`: [25 attacks](decisions/hostile-client.md) from 32 connections, on heaps of 256 MB, which may evict no server; `RequestScreenTest`, `StreamGuardTest`, `ConnectionLimitTest`, `ListingQueueTest`. Without TLS, anybody may call the methods that nodes use among themselves: those are screened for size, and then obeyed. **Broken** by the open bug [R3](bugs/poisoned-stamps-stopped-other-clients.md) |
+| No valid or invalid request ends a process, or spoils another client's answers (D) | `drill hostile`: [25 attacks](decisions/hostile-client.md) from 32 connections, on heaps of 256 MB, which may evict no server; `RequestScreenTest`, `StreamGuardTest`, `ConnectionLimitTest`, `ListingQueueTest`. Without TLS, anybody may call the methods that nodes use among themselves: those are screened for size, and then obeyed. **Limited** by [R3](bugs/poisoned-stamps-stopped-other-clients.md) |
 | A decoder of requests or files gives a value or its declared error, in bounded memory and time, also behind a right checksum (D, S) | `./dev fuzz` ([what it found](decisions/fuzzing.md)); `CorpusTest` |
 | The release runs with only a JDK. Machines start in any order, `machine down` keeps their data, and `machine up` starts what is dead (C) | `scripts/test-release.sh`, `MachineCommandsTest` |
 | A drill on several machines checks their histories together, and all stop if one fails or dies (C) | `TeamLoadTest`, `OutsideFaultTest` |
@@ -180,7 +180,7 @@ The model (`TimeOff`) counts such an outage from the last answer before it to th
 | No answer depends on a limit on time. One that is too short costs only failovers (C) | `drill simulation`, which draws four of the six |
 | No wrong wall clock, at a start or later, makes a cell that a server stamped expire early. A minority of them, or a short jump of all, changes no timestamp either, whoever is heard first. A takeover keeps the cluster's time (D) | `RunningTimeTest`, also with file nodes; `AnchoredClocksTest`, `ClocksOfRequestsTest`, `TimeRuleTest`, `WrongClockTest`, `ClusterClockTest`; `ColdStartRun` and `StoppedClocksRun`, in every plain seed of `drill simulation` |
 | A value of 10 MB is taken by a server with a heap of 256 MB, and a row of up to 256 MB is read as of one instant. What could never fit is refused with a clear error (C, D) | `drill hostile`; `CutRowTest` and `WideRowInstantTest`, with far smaller rows |
-| Through a gateway each attempt keeps the promises above, and [a retry is a new write](../docs/using/bigtable.md#promises-and-what-a-retry-does-to-them). Predicates and appends are atomic across gateways. What is not supported is refused by name, and no request ends a gateway (C) | `drill chaos --gateway`, which passed one run just after [its fix](bugs/full-gateway-drops-answers.md); `drill witness --gateways`; the gateway's `RackLossTest`, `MutationsTest`, `UnsupportedTest` and `HostileCallerTest`. The open bugs [K18](bugs/abandoned-attempt-lands-after-its-retry.md) and [G12](bugs/retried-put-replaces-a-later-append.md) come of retries, and [G6](bugs/small-changes-to-large-rows-are-refused.md) refuses valid changes |
+| Through a gateway each attempt keeps the promises above, and [a retry is a new write](../docs/using/bigtable.md#promises-and-what-a-retry-does-to-them). Predicates and appends are atomic across gateways. What is not supported is refused by name, and no request ends a gateway (C) | `drill chaos --gateway`, which passed one run just after [its fix](bugs/full-gateway-drops-answers.md); `drill witness --gateways`; the gateway's `RackLossTest`, `MutationsTest`, `UnsupportedTest` and `HostileCallerTest`. The limits [K18](bugs/abandoned-attempt-lands-after-its-retry.md) and [G12](bugs/retried-put-replaces-a-later-append.md) come of retries, and [G6](bugs/small-changes-to-large-rows-are-refused.md) refuses valid changes |
 | HDFS keeps the same contract of storage, and acknowledges nothing that is on fewer than two disks, or in one rack of three (C, S) | `HdfsStorageTest`, `HdfsFaultTest`, `HdfsRestartTest`, `HdfsRacksTest`; `drill storage`, `drill zombie` and `drill power-loss --bad-disk` with `--storage hdfs` |
 | `/ready` answers 200 only while a node can do its work. A bad key or value in a configuration file stops the node (C) | `HttpPortTest`, `SecureClusterTest`, `NodeOptionsTest` |
 | The promises also hold on three and four racks, with suspended servers, disks that are mounted late, large values beside slow readers, queued alterations, reused tokens and interrupted scans (B, C) | `drill chaos` with [`--racks` and `--extras`](decisions/chaos-extras.md) |

@@ -1,6 +1,6 @@
 # Cells do not age while the whole cluster is off
 
-Id: N24. Status: open.
+Id: N24. Status: stated in the manual, not fixed.
 
 Found by: a review of [the cluster's time](../decisions/cluster-time.md), by reading.
 
@@ -13,4 +13,4 @@ Found by: a review of [the cluster's time](../decisions/cluster-time.md), by rea
 **Why no fix keeps the guarantees.** In one run the cluster is off for two hours. In another it is off for a second, and every wall clock, the clients' too, comes back two hours ahead. Monotonic clocks begin afresh with their kernels, so every stored byte, reading and message is the same in both, and so is the answer to a read.
 This test wants the cell gone. The guarantee that no wrong wall clock expires a server's cell early wants it there. To hide it only until the clocks are mended would break the guarantee that an expired cell never comes back.
 
-**Test.** `RunningTimeTest.whatPassedItsLimitOnAgeWhileTheClusterWasOffIsNotReturned` is the expected failure.
+**Test.** `RunningTimeTest.aCellExpiresOnceTheClusterHasRunForItsLimitHoweverLongItWasOff` asserts the stated bound, from both sides.

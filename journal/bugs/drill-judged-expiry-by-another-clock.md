@@ -7,7 +7,7 @@ One had a single client. Their first calls lay at 71, 56 and 144 s, and nothing 
 
 ## Narrowing it down
 
-Only `OrderSearch` says those words, and it is used only for rows that are deleted or expire. A lost or stale plain write would have been reported in other words, and those rows take nine writes in ten.
+Only `OrderSearch` says those words, and it is used only for rows that are deleted or expire. Nine writes in ten go to other rows, where a lost or stale write would have been reported in other words.
 
 The order of calls rests on no clock: `Recorder.now` is one atomic counter that follows the monotonic clock upwards. So readings that are equal, coarse, backward or different between processors cannot reorder two calls. The order of a row's edits in the store rests on none either.
 
@@ -31,6 +31,10 @@ Each run is `drill rack-loss --shape tiny` on four cores, with 45 to 50 s of tra
 | The monotonic clock ticks every 10 ms | yes | passes |
 | Every process is stopped for 20 s | yes | passes |
 | The same for 70 s | yes | `BACK_IN_TIME`, which is true, and nothing else |
+| 100 clients send 20,000 writes a second, and the p99 is 50 s | yes | passes, with 750,000 writes |
+| They send 40,000, and it is 80 s | yes | passes, with 1.4 million |
+| The disk of all nodes is left 120 MB for 30 s | yes | passes |
+| It is left 20 MB | yes | writes are refused as `STORAGE_FULL`, and the drill breaks off. Its record is sound |
 
 Every `LATEST_WRITE` that we looked at was about an expiring cell, and in each the store had done what [the manual](../../docs/using/guarantees.md#expiry) says.
 
@@ -42,7 +46,7 @@ The slow clock fits GX1 best. It needs no event in each run, it fails every run 
 This is an inference: the three runs' evidence is gone, so we cannot show that they had no second cause.
 
 **Wrong guesses.** We expected a stopped monotonic clock to make cells late, and they were early. The shim does not touch `/proc/uptime`, so the nodes rightly took it for the kernel's sleep. For the same reason, our first slow clock passed.
-We also suspected that a write which had queued for 10 s would pass for a slow writer's, and hold up expiry. In a family with a limit, such a write is refused and sent again.
+We also suspected that a write which had queued for 10 s would pass for a slow writer's, and hold up expiry. Only a family with no limit notes such a lag, and the overloaded runs passed.
 
 ## Fix
 
@@ -64,6 +68,7 @@ Each look reads the monotonic clock on both sides of the wall clock, and takes i
 A failed drill now keeps its history beside its logs, and `drill history` prints a row of it. Every result has `own_clock`, and the line of a failure says so if that was not steady.
 
 **What is left.** If a hypervisor stops only the drill's machine, beside a cluster that runs on, cells can seem early until that machine's wall clock has been set. `own_clock` then shows the move.
+The data model's load in `drill chaos` still takes its own monotonic clock for the true time. On such a machine it can fail too, and its verdict then says how the clock fared.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # A waiting alteration and a resumed scan reached a namesake
 
-Id: GW8, CL20 (N13). Status: fixed for clients that return cookies.
+Id: GW8, CL20 (N13). Status: fixed for clients that return cookies. The rest is stated in the manual, not fixed.
 
 Found by: independent tests of the gateway and of the client at `67bf8071`.
 
@@ -9,7 +9,7 @@ Found by: independent tests of the gateway and of the client at `67bf8071`.
 **Cause.** Both went by names.
 
 **Fix.** From cluster version 9 an alteration carries the table's id and its highest family id, and the coordinator checks them under the lock. A read's first headers carry its pin as routing cookies, which Google's Java client returns when it resumes.
-A client that returns no cookies, such as Node's, sends nothing that tells where its read began. Its test is expected to fail. Entries of `MutateRows` that are tried again get the same cookies, once the batch has been answered.
+A client that returns no cookies, such as Node's, sends nothing that tells where its read began. Its test asserts that it goes on in the new table, after its last row. Entries of `MutateRows` that are tried again get the same cookies, once the batch has been answered.
 
 **Tests.** `NamesakeTest`. The two of resumed reads were seen to fail.
 

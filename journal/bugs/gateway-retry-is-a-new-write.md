@@ -1,6 +1,6 @@
 # Through a gateway, a retry is a new write
 
-Id: N23. Status: fixed for writes with a token.
+Id: N23. Status: fixed for writes with a token. The rest is stated in the manual, not fixed.
 
 Found by: a review of the manual at `67bf8071`.
 

@@ -1,6 +1,6 @@
 # One certificate could not be revoked
 
-Id: K28, N44. Status: K28 is fixed, and N44 is open.
+Id: K28, N44. Status: K28 is fixed. N44 is stated in the manual, not fixed.
 
 Found by: a review, by reading.
 
@@ -23,5 +23,5 @@ They replace a known bug's test, which expected the issuing alone to shut the ol
 
 **Cost.** A revoked holder needs a new name. The operator must copy the file to every machine, and a node that lacks it still lets the holder in. Each node logs the list when it changes.
 
-**What is open (N44).** Nodes do not pass the list on, and `MutualTlsTest.aHolderThatOneNodeHasRevokedGetsInAtNoOther` is expected to fail. If they took it from each other, one stolen node's certificate could revoke everybody.
+**What is left (N44).** Nodes do not pass the list on, as `MutualTlsTest.aNodeTakesNoListOfRevokedHoldersFromAnother` shows. If they took it from each other, one stolen node's certificate could revoke everybody.
 So the list would have to be signed by the authority and numbered, as a CRL is. That was not built.

@@ -1,6 +1,6 @@
 # One coordinator's clock deleted snapshots and forgot tokens
 
-Id: PC2, PC5, PC6. Status: fixed in part.
+Id: PC2, PC5, PC6. Status: fixed in part. The rest is stated in the manual, not fixed.
 
 Found by: an independent test of procedures at `67bf8071`, on real processes.
 
@@ -31,10 +31,10 @@ Two drafts failed their tests, because we had overlooked that a coordinator whic
 
 ## What is left
 
-If no other machine shows a clock, as on HDFS with no server and no standby, deadlines pass early. A fast clock then looks like a sound one, for which they must pass. `DeletionByTimeTest.norWhileEveryServerIsAway` is expected to fail.
+If no other machine shows a clock, as on HDFS with no server and no standby, deadlines pass early. A fast clock then looks like a sound one, for which they must pass. `DeletionByTimeTest.whileEveryServerIsAwayItDoesAndTheOperationIsRolledBack` asserts that.
 By reading, a coordinator that has had no cluster's time for 15 s also judges the operations that it took over by its wall clock.
 
-A last machine whose server is up goes by its own clock, as it does for cells (C48). Otherwise an abandoned load would keep its lock for as long as the other machines are away.
+A last machine whose server is up ages undo and tokens [as it does cells](very-fast-clock-is-believed.md#the-last-of-several-machines).
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # One caller's stamps left other clients unable to write to any table
 
-Id: R3. Status: open in part.
+Id: R3. Status: fixed in part. The rest is stated in the manual, not fixed.
 
 Found by: the independent hunt at `0c425d1a`.
 
@@ -47,7 +47,7 @@ The cost is 40 more bytes for each client in each shard. A busy caller may also 
 The log does not say who sent a change, and a checkpoint has one horizon. So others' writes can still end as unknown if the flooded shard is recovered or moved while their replies are lost, and so can a client's first write to it.
 A flood with high stamps also has the shard refuse idempotency tokens that have a `start_time`, since those cannot be stamped anew. Nothing is applied twice. Stop that writer, or with TLS revoke its name.
 
-`DedupTableTest.aWriterWithManyIdsAndHighStampsPushesOutNoOtherClientsOutcome` has no senders, as a replay has none, and is expected to fail.
+`DedupTableTest.anOutcomeThatAWriterWithManyIdsPushesOutIsUnknownAndNotNew` has no senders, as a replay has none.
 A cure needs the sender in each edit, and in checkpoints each client's horizon and one for tokens. That was not built. Each smaller change is no better, or worse:
 
 - *Forget the highest stamps first.* The same flood with true stamps does as much harm.

@@ -23,4 +23,4 @@ We first wrote that nothing marks a retry. That is wrong: clients send `bigtable
 Take a cell that another client has put at T and appended to. If our caller's first attempt was lost on the way, its retry must be applied. If that put was its first attempt, the retry should be skipped. The gateways get the same requests in both cases.
 Comparing values would guess rightly most of the time, and otherwise drop an acknowledged write.
 
-**Test.** `GranularityTestCase.aPutInTheFutureThatIsMadeAgainAfterAnAppendShowsOnce`, on both kinds of table, has a program that really puts twice. `RetriedWriteTest.soDoesOneWithout` has the retry, and is expected to fail. A retry [with an idempotency token](gateway-retry-is-a-new-write.md) leaves the append.
+**Test.** `GranularityTestCase.aPutInTheFutureThatIsMadeAgainAfterAnAppendShowsOnce`, on both kinds of table, has a program that really puts twice. `RetriedWriteTest.oneWithoutReplacesItWithItsOwnValue` has the retry, and asserts what the manual says. A retry [with an idempotency token](gateway-retry-is-a-new-write.md) leaves the append.

@@ -1,6 +1,6 @@
 # A drop through a gateway was begun after its call had ended
 
-Id: CN11, BC2, CN18, CN19, CN23. Status: fixed in part.
+Id: CN11, BC2, CN18, CN19, CN23. Status: fixed in part. The rest is stated in the manual, not fixed.
 
 Found by: an independent test of the clients at `2e3b458a`, on real processes.
 
@@ -41,6 +41,6 @@ This replaces the successor's own rule. For a drop or a change of families, the 
 
 **What is left.** The connection can break after the last ping, and before the commit is in the log and known to the servers. No further question closes that, since one of them is always the last. A proxy that ends HTTP/2 answers pings for a caller that has left.
 
-**Tests.** `norDoesOneCommitWhoseTurnComesJustAfterThat` was seen to fail without the fix. `aDropDeletesNothingThatIsWrittenWhileItsCommitIsOnItsWayToTheLog` is an expected failure.
+**Tests.** `norDoesOneCommitWhoseTurnComesJustAfterThat` was seen to fail without the fix. `aDropWhoseCommitIsOnItsWayToTheLogCompletesAndCanBeUndoneWithEveryWrite` asserts the bound of what is left.
 
 **Cost.** Two more round trips for each change to a table. If a gateway or its caller falls silent just as a range's shards are closed for a drop, they stay closed for up to 5 s, and the drop is rolled back.

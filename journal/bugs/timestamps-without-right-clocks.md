@@ -1,6 +1,6 @@
 # Without a majority of right clocks, timestamps are wrong
 
-Id: C1, C4, C5, C6 (what is left of them). Status: open.
+Id: C1, C4, C5, C6 (what is left of them). Status: stated in the manual, not fixed.
 
 Found by: the independent hunt at `0c425d1a`.
 
@@ -14,7 +14,7 @@ Keep most machines' clocks right, start the nodes only once their clocks are set
 
 ## Why there is no cure
 
-In each case the cluster sees exactly what it sees in another, in which it must do what it does. The tests are in `RunningTimeTest`, and are expected to fail.
+In each case the cluster sees exactly what it sees in another, in which it must do what it does. The tests are in `RunningTimeTest`, and assert how far each goes wrong.
 
 | what happens | it looks just like | test |
 |---|---|---|

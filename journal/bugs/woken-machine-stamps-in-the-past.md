@@ -1,6 +1,6 @@
 # A machine that wakes from a suspension gives timestamps that are behind
 
-Id: C44. Status: open.
+Id: C44. Status: what is left is stated in the manual, not fixed.
 
 Found by: the developer, by reading. It is what is left of [C29](paused-servers-age-what-a-suspended-one-stamped.md).
 
@@ -94,7 +94,7 @@ Tests: `OneRackTest`, and `WokenHostTest.soTheyAreIfTheHostHoldsTheWholeRack`.
 Each case needs a hypervisor that hides the stop, and stops the client too.
 
 1. **No monotonic clock ran on.** Every process then sees exactly what it sees when all wall clocks jump: the same monotonic readings, the same messages, the same step of the wall clock. One run needs the step at once, and the other forbids it.
-   Timestamps are behind for a minute, and nothing expires early. Test: `AnchoredClocksTest.soDoesAVirtualMachineThatWasStoppedWithItsClient`, which is expected to fail.
+   Timestamps are behind for a minute, and nothing expires early. Test: `AnchoredClocksTest.aVirtualMachineThatWasStoppedWithItsClientTakesAMinuteAndExpiresCellsLate`.
    We tried following at once any majority that is ahead. That test's timestamp was then true, though its old cell still showed, as [after an outage](cells-do-not-age-while-the-cluster-is-off.md). But `RunningTimeTest.aJumpOfAllClocksWhileAMachineJoinsChangesNothing` got one that was two hours ahead, which stays with its row. So it was not kept.
 2. **Storage answers but no clock that ran on does.** That takes HDFS, or a log whose copies are all on the stopped host. The server then sees what it sees when all those machines have died. A table with a limit on age is refused, unless a second stopped machine agrees with it. Other tables must be served within 60 s, so they go by the server's own clock.
    A longer wait would only move this case. They do not wait again until a witness has answered, which is tried every heartbeat.

@@ -14,7 +14,6 @@ import io.grpc.Status;
 import io.grpc.stub.MetadataUtils;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RowChange;
-import io.refloat.knownbug.KnownBug;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -33,9 +32,16 @@ class RetriedWriteTest extends BigtableTestCase {
   }
 
   @Test
-  @KnownBug(id = "N23", failsWith = "the row after the retry")
-  void andOneWithNoToken() {
-    assertAppliedOnce(request(atServersTime("old")));
+  void theRetryOfOneWithNoTokenIsOneMoreWrite() {
+    MutateRowRequest put = request(atServersTime("old"));
+    var _ = first.mutateRow(put);
+    write("r", atServersTime("new"));
+
+    var _ = again.mutateRow(put);
+
+    assertThat(read("r"))
+        .map(it -> it.substring(it.indexOf('=') + 1))
+        .containsExactly("old", "new", "old");
   }
 
   @Test
@@ -128,23 +134,23 @@ class RetriedWriteTest extends BigtableTestCase {
 
   @Test
   void aPutInTheFutureWithATokenLeavesALaterAppend() {
-    assertAnAppendOutlivesTheRetryOf(
-        withToken("token-one", set("f", "q", FUTURE, "a"), Instant.now()));
-  }
-
-  @Test
-  @KnownBug(id = "G12", failsWith = "f:q@5000000000000000=ab")
-  void soDoesOneWithout() {
-    assertAnAppendOutlivesTheRetryOf(request(set("f", "q", FUTURE, "a")));
-  }
-
-  private void assertAnAppendOutlivesTheRetryOf(MutateRowRequest put) {
-    var _ = first.mutateRow(put);
-    data.readModifyWriteRow(ReadModifyWriteRow.create(table, "r").append("f", "q", "b"));
-
-    var _ = again.mutateRow(put);
+    retryAfterAnAppend(withToken("token-one", set("f", "q", FUTURE, "a"), Instant.now()));
 
     assertThat(read("r")).containsExactly("f:q@" + FUTURE + "=ab");
+  }
+
+  /** The append has taken the put's timestamp, as it does in Bigtable. */
+  @Test
+  void oneWithoutReplacesItWithItsOwnValue() {
+    retryAfterAnAppend(request(set("f", "q", FUTURE, "a")));
+
+    assertThat(read("r")).containsExactly("f:q@" + FUTURE + "=a");
+  }
+
+  private void retryAfterAnAppend(MutateRowRequest put) {
+    var _ = first.mutateRow(put);
+    data.readModifyWriteRow(ReadModifyWriteRow.create(table, "r").append("f", "q", "b"));
+    var _ = again.mutateRow(put);
   }
 
   private BigtableGrpc.BigtableBlockingStub retrying() {

@@ -75,7 +75,8 @@ final class RoomWatch {
       fault.disabled().forEach(node -> backAt.merge(node, back, Math::max));
     }
     if (!damage.leavesTheCatalog()) {
-      catalogBackAt = layout.withRole(Role.CATALOG).stream().mapToLong(this::backAt).max().orElseThrow();
+      catalogBackAt =
+          layout.withRole(Role.CATALOG).stream().mapToLong(this::backAt).max().orElseThrow();
     }
     for (Belief belief : beliefs) {
       long listensFrom = Math.max(catalogBackAt, backAt(belief.holder()));

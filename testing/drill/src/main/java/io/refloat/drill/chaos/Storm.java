@@ -1,6 +1,5 @@
 package io.refloat.drill.chaos;
 
-import java.util.stream.Stream;
 import io.refloat.drill.DrillRun;
 import io.refloat.drill.chaos.Lookout.Moment;
 import io.refloat.drill.chaos.ServerWatch.Work;
@@ -19,6 +18,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /**
  * A run of overlapping faults. At its end, those that leave enough to serve with are held until
@@ -148,7 +148,8 @@ final class Storm {
     List<Moment> during = parts.tally().count(fault, parts.lookout());
     note("begins " + fault + (during.isEmpty() ? "" : ", during " + during));
     for (Fault part : partsOf(fault)) {
-      room.update(Stream.concat(parts.troubles().inForce().stream(), Stream.of(part)).toList(), load.now());
+      room.update(
+          Stream.concat(parts.troubles().inForce().stream(), Stream.of(part)).toList(), load.now());
       mayHaveRefused |= load.setbacks().disksMayBeFull();
       parts.troubles().begin(part);
       endings.add(new Ending(load.now() + part.length().toNanos(), part));

@@ -1,7 +1,7 @@
 package io.refloat.drill.load;
 
-import java.util.function.BooleanSupplier;
 import io.refloat.client.RefloatException;
+import java.util.function.BooleanSupplier;
 
 /** The failures of valid requests that a drill's faults and load explain. Thread-safe. */
 public final class Setbacks {

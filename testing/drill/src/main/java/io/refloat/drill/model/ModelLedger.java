@@ -1,10 +1,10 @@
 package io.refloat.drill.model;
 
-import java.util.function.BooleanSupplier;
 import io.refloat.client.RefloatException;
 import io.refloat.drill.history.Violation;
 import io.refloat.environment.Environment;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** What the workers of one load share: the true time, and the totals. Safe from any thread. */

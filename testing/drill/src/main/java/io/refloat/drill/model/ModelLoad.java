@@ -1,6 +1,5 @@
 package io.refloat.drill.model;
 
-import java.util.function.BooleanSupplier;
 import com.google.common.base.Throwables;
 import io.refloat.client.Family;
 import io.refloat.client.RefloatClient;
@@ -14,6 +13,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -61,7 +61,9 @@ public final class ModelLoad implements AutoCloseable {
     }
   }
 
-  /** From now on, a refusal for lack of room breaks a promise unless {@code mayBeFull} allows it. */
+  /**
+   * From now on, a refusal for lack of room breaks a promise unless {@code mayBeFull} allows it.
+   */
   public void expectFullDisksWhile(BooleanSupplier mayBeFull) {
     ledger.disksMayBeFull = mayBeFull;
   }

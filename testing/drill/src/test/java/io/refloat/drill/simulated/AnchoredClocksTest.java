@@ -12,7 +12,6 @@ import io.refloat.drill.simulated.Machines.Machine;
 import io.refloat.drill.simulated.Machines.Storage;
 import io.refloat.drill.simulated.RunningTimeTest.Cluster;
 import io.refloat.drill.simulated.RunningTimeTest.Script;
-import io.refloat.knownbug.KnownBug;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
 import java.time.Duration;
@@ -141,17 +140,17 @@ class AnchoredClocksTest {
 
   @Test
   void aLaptopThatSleptWithItsClientGivesTrueTimestampsAndExpiresCellsAtOnce() {
-    wakesWithItsClient(SimulatedNode::wakeFromSleep, Duration.ZERO);
+    wakesWithItsClient(SimulatedNode::wakeFromSleep, Duration.ZERO, Duration.ZERO);
   }
 
   /** Every process sees just what it sees in a short jump of the wall clock. */
   @Test
-  @KnownBug(id = "C44", failsWith = "[seconds behind]")
-  void soDoesAVirtualMachineThatWasStoppedWithItsClient() {
-    wakesWithItsClient(SimulatedNode::resume, ofSeconds(30));
+  void aVirtualMachineThatWasStoppedWithItsClientTakesAMinuteAndExpiresCellsLate() {
+    wakesWithItsClient(SimulatedNode::resume, ofSeconds(65), ofMinutes(4));
   }
 
-  private static void wakesWithItsClient(Consumer<SimulatedNode> wake, Duration thenWait) {
+  private static void wakesWithItsClient(
+      Consumer<SimulatedNode> wake, Duration thenWait, Duration untilExpiry) {
     run(
         1,
         Storage.ON_THE_SAME_MACHINES,
@@ -170,6 +169,7 @@ class AnchoredClocksTest {
           table.write(RowChange.of("new").put("f", "q", "v"));
           long stamp = table.get("new").orElseThrow().cells().getFirst().timestampMicros();
           assertThat((sent - stamp) / 1_000_000).as("seconds behind").isZero();
+          cluster.sleep(untilExpiry);
           assertThat(table.get("old")).isEmpty();
         });
   }

@@ -13,7 +13,6 @@ import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.RowChange;
 import io.refloat.client.Table;
-import io.refloat.knownbug.KnownBug;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.storage.memory.Faults;
 import java.time.Duration;
@@ -93,8 +92,7 @@ class AttendedOperationsTest {
   }
 
   @Test
-  @KnownBug(id = "CN11", failsWith = "[the tables]")
-  void aDropDeletesNothingThatIsWrittenWhileItsCommitIsOnItsWayToTheLog() {
+  void aDropWhoseCommitIsOnItsWayToTheLogCompletesAndCanBeUndoneWithEveryWrite() {
     PlainCluster.run(
         cluster -> {
           Table table = cluster.create("t", 1);
@@ -115,11 +113,13 @@ class AttendedOperationsTest {
           cluster.sleep(Duration.ofMillis(100));
 
           proxy.node.kill();
-          table.write(PUT);
+          table.write(RowChange.of("late").put("f", "q", "v"));
           cluster.coordinatorFaults = Faults.NONE;
           cluster.sleep(ofSeconds(20));
 
-          assertThat(cluster.client.admin().tables()).as("the tables").isNotEmpty();
+          assertThat(cluster.client.admin().tables()).as("the tables").isEmpty();
+          cluster.client.admin().run(OperationRequest.undropTable("t"));
+          assertThat(cluster.client.table("t").get("late")).isPresent();
         });
   }
 

@@ -8,7 +8,6 @@ import static io.refloat.client.OperationRequest.undropTable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.client.OperationRequest;
-import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.admin.Operation.State;
 import io.refloat.simulation.SimulatedNode;
 import java.time.Duration;
@@ -136,16 +135,18 @@ class DeletionByTimeTest extends SnapshotTestCase {
   }
 
   @Test
-  @KnownBug(id = "PC5", failsWith = "expected: RUNNING but was: ROLLED_BACK")
-  void norWhileEveryServerIsAway() {
+  void whileEveryServerIsAwayItDoesAndTheOperationIsRolledBack() {
     run(
         it -> {
           long id = it.admin().submit(holdTable("t").withDeadline(Duration.ofSeconds(60)));
           it.cluster().liveServers().forEach(it.cluster()::kill);
           coordinator(it).runAt(3);
-          it.cluster().sleep(Duration.ofSeconds(40));
-
+          it.cluster().sleep(Duration.ofSeconds(19));
           assertThat(it.admin().operation(id).getState()).isEqualTo(State.RUNNING);
+          it.cluster().sleep(Duration.ofSeconds(21));
+
+          assertThat(it.admin().operation(id).getState()).isEqualTo(State.ROLLED_BACK);
+          assertThat(it.admin().operation(id).getReason()).isEqualTo("its deadline passed");
         });
   }
 

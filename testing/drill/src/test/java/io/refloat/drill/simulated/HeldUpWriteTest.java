@@ -82,8 +82,7 @@ class HeldUpWriteTest {
 
   /** The proxy answers the first gateway's pings, and has yet to notice that the caller left. */
   @Test
-  @KnownBug(id = "N22", failsWith = "[the row that was written after the retry]")
-  void norAfterAMarkedRetryBehindAProxy() {
+  void behindAProxyItCanLandAfterAMarkedRetryButNotOnceItHasEnded() {
     PlainCluster.run(
         cluster -> {
           Table table = cluster.create("t", 1);
@@ -99,7 +98,10 @@ class HeldUpWriteTest {
           cluster.simulation.links().heal();
           cluster.await("the first attempt has ended", first::isDone);
 
-          assertThat(table.get("r")).as("the row that was written after the retry").isPresent();
+          assertThat(table.get("r")).as("the row that was written after the retry").isEmpty();
+          table.write(RowChange.of("r").put("f", "q", "newest"));
+          cluster.sleep(ofSeconds(80));
+          assertThat(table.get("r")).as("the row that was written after its end").isPresent();
         });
   }
 

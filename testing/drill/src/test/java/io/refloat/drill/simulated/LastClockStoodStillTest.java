@@ -8,28 +8,18 @@ import io.refloat.client.OperationRequest;
 import io.refloat.client.RowChange;
 import io.refloat.client.Table;
 import io.refloat.drill.simulated.Machines.Machine;
-import io.refloat.knownbug.KnownBug;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The only machine whose processes have survived was suspended while the others were off. */
 class LastClockStoodStillTest {
-  @Test
-  @KnownBug(id = "C44", failsWith = "the picked timestamp")
-  void timestampsAreRightAtOnce() {
-    putAfterTheColdStart(Machines.Storage.ON_THE_SAME_MACHINES);
-  }
-
-  @Test
-  @KnownBug(id = "C44", failsWith = "the picked timestamp")
-  void soTheyAreIfStorageShowsNoClocks() {
-    putAfterTheColdStart(Machines.Storage.WITHOUT_CLOCKS);
-  }
-
-  private static void putAfterTheColdStart(Machines.Storage storage) {
+  @ParameterizedTest
+  @EnumSource(names = {"ON_THE_SAME_MACHINES", "WITHOUT_CLOCKS"})
+  void timestampsAreBehindByNoMoreThanThatAndForAMinuteAtMost(Machines.Storage storage) {
     Simulation.run(
         1,
         simulation -> {
@@ -51,10 +41,14 @@ class LastClockStoodStillTest {
           driver.sleep(Duration.ofSeconds(15));
 
           Table table = machines.clientOn(simulation.node("new-client")).table("t");
-          table.write(RowChange.of("row").put("f", "q", "v"));
-          assertThat(table.get("row").orElseThrow().cells().getFirst().timestampMicros())
-              .as("the picked timestamp")
-              .isCloseTo(driver.wallMicros(), within(5_000_000L));
+          assertThat(stampOfAPut(table) - driver.wallMicros()).isBetween(-35_000_000L, 0L);
+          driver.sleep(Duration.ofSeconds(50));
+          assertThat(stampOfAPut(table)).isCloseTo(driver.wallMicros(), within(5_000_000L));
         });
+  }
+
+  private static long stampOfAPut(Table table) {
+    table.write(RowChange.of("row").put("f", "q", "v"));
+    return table.get("row").orElseThrow().cells().getFirst().timestampMicros();
   }
 }

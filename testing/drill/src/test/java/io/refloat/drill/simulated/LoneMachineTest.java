@@ -1,14 +1,12 @@
 package io.refloat.drill.simulated;
 
-import org.junit.jupiter.params.provider.EnumSource;
-import java.time.temporal.ChronoUnit;
-import io.refloat.client.OperationRequest;
-import io.refloat.client.Admin;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.MethodDescriptor;
+import io.refloat.client.Admin;
+import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.RowChange;
 import io.refloat.client.Table;
@@ -22,12 +20,14 @@ import io.refloat.protocol.data.WriteRequest;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Only its clients can tell the last machine of a cluster that its clock runs fast. */

@@ -416,8 +416,7 @@ class RunningTimeTest {
   }
 
   @Test
-  @KnownBug(id = "N24", failsWith = "a cell of 24 times its limit on age")
-  void whatPassedItsLimitOnAgeWhileTheClusterWasOffIsNotReturned() {
+  void aCellExpiresOnceTheClusterHasRunForItsLimitHoweverLongItWasOff() {
     run(
         3,
         ofMinutes(5),
@@ -427,7 +426,10 @@ class RunningTimeTest {
           cluster.sleep(ofMinutes(2));
 
           assertThat(cluster.errorOfANewTimestamp()).isZero();
-          assertThat(cluster.has("r")).as("a cell of 24 times its limit on age").isFalse();
+          cluster.sleep(ofSeconds(170));
+          assertThat(cluster.has("r")).as("before the cluster has run for its limit").isTrue();
+          cluster.sleep(ofSeconds(20));
+          assertThat(cluster.has("r")).as("after that").isFalse();
         });
   }
 
@@ -711,18 +713,18 @@ class RunningTimeTest {
   }
 
   @Test
-  @KnownBug(id = "C1", failsWith = "expected: 0L but was: 7")
-  void aRowThatWasStampedAheadGetsTrueTimestampsOnceTheClockIsMended() {
+  void aRowThatWasStampedAheadGoesNoFurtherAheadAndOthersGetTrueTimestamps() {
     run(
         1,
         Duration.ZERO,
         cluster -> {
           cluster.cutPower(Duration.ZERO);
           cluster.start(ofHours(2), 0);
-          cluster.put("probe");
+          long ahead = stampOfAPut(cluster.table, "ahead");
           cluster.setClocks(Duration.ZERO);
           cluster.sleep(ofMinutes(2));
 
+          assertThat(stampOfAPut(cluster.table, "ahead") - ahead).isBetween(1L, 2L);
           assertThat(cluster.errorOfANewTimestamp()).isZero();
         });
   }
@@ -757,8 +759,7 @@ class RunningTimeTest {
   }
 
   @Test
-  @KnownBug(id = "C5", failsWith = "expected: 0L but was: -")
-  void butNotForAWriterWhoseClockDiffers() {
+  void aWriterWhoseClockDiffersGetsOnesThatAreBehindByTheOutage() {
     run(
         4,
         Duration.ZERO,
@@ -768,10 +769,9 @@ class RunningTimeTest {
           SimulatedNode desk = cluster.simulation.node("desk");
           desk.jumpClock(ofHours(1));
           Table table = cluster.machines.clientOn(desk).table("t");
-          table.write(RowChange.of("r").put("f", "q", "v"));
 
-          long stamp = table.get("r").orElseThrow().cells().getFirst().timestampMicros();
-          assertThat((stamp - cluster.simulation.driver().wallMicros()) / 1_000_000).isZero();
+          long error = stampOfAPut(table, "r") - cluster.simulation.driver().wallMicros();
+          assertThat(error / 1_000_000).isBetween(-75L, 0L);
         });
   }
 
@@ -879,8 +879,7 @@ class RunningTimeTest {
 
   /** Its timestamp comes from a clock that no node or client has, such as a sensor's. */
   @Test
-  @KnownBug(id = "C4", failsWith = "to be true but was false")
-  void aCellWithATrueTimestampOutlastsClocksThatAreAllAheadWithItsClients() {
+  void whileAllClocksAreAheadWithItsClientsOnlyACellWithATrueTimestampGoesEarly() {
     run(
         1,
         ofMinutes(3),
@@ -895,8 +894,11 @@ class RunningTimeTest {
               .clientOn(client)
               .table("t")
               .write(RowChange.of("r").put("f", copyFromUtf8("q"), now, copyFromUtf8("v")));
+          cluster.put("stamped by the server");
+          cluster.sleep(ofSeconds(170));
 
-          assertThat(cluster.has("r")).isTrue();
+          assertThat(cluster.has("r")).isFalse();
+          assertThat(cluster.has("stamped by the server")).isTrue();
         });
   }
 
@@ -2056,6 +2058,11 @@ class RunningTimeTest {
         simulation ->
             script.run(
                 new Cluster(simulation, new Machines(simulation, machines, storage()), maxAge)));
+  }
+
+  private static long stampOfAPut(Table table, String row) {
+    table.write(RowChange.of(row).put("f", "q", "v"));
+    return table.get(row).orElseThrow().cells().getFirst().timestampMicros();
   }
 
   static final class Cluster {
