@@ -14,7 +14,6 @@ import io.refloat.shard.model.Condition;
 import io.refloat.shard.model.DeleteTargets;
 import io.refloat.shard.model.FamilySpec;
 import io.refloat.shard.model.InvalidRequestException;
-import io.refloat.shard.model.KeyRange;
 import io.refloat.shard.model.Mutation;
 import io.refloat.shard.model.Outcome;
 import io.refloat.shard.model.ResultCell;
@@ -27,11 +26,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -58,6 +55,7 @@ public final class EditBuilder {
   /** The same, unless the change's condition lifts it. */
   private final long timestampOfPuts;
 
+  private final SenderLag lag;
   private final DraftRow draft;
   private final Collection<NewCell> cells;
 
@@ -77,9 +75,6 @@ public final class EditBuilder {
   private long appendedBytes;
   private long valueBytes;
   private long cellsPassed;
-
-  /** The families with no limit on age that get timestamps from a sender who is behind. */
-  private Set<FamilySpec> stampedFromBehind = Set.of();
 
   /** Holds for a put whose sender's clock cannot matter. */
   private Predicate<NewCell> addsNothing = _ -> false;
@@ -111,6 +106,7 @@ public final class EditBuilder {
         change.stamping().notBeforeSelected() && !row.selected().isEmpty()
             ? Math.max(pickedTimestamp, selected(row.selected().getFirst()).timestamp())
             : pickedTimestamp;
+    lag = new SenderLag(change, expiry.now());
     draft = new DraftRow(!change.isBlind());
     for (ResultCell cell : row.newest()) {
       draft.noteNewest(stored(cell));
@@ -149,28 +145,12 @@ public final class EditBuilder {
 
   /** Whether it takes timestamps from a clock that is behind, where a limit may be given later. */
   public boolean hasLaggingSender() {
-    return !stampedFromBehind.isEmpty();
+    return lag.matters();
   }
 
   /** One for each such family. */
   public List<WriterLag> lagsOfSender() {
-    var rows = new KeyRange(change.row(), Arrays.copyOf(change.row(), change.row().length + 1));
-    ClusterInstant now = expiry.now();
-    return stampedFromBehind.stream()
-        .map(
-            it ->
-                new WriterLag(
-                    it.id(),
-                    it.limitsVersion(),
-                    rows,
-                    now.micros(),
-                    lagOfSender(),
-                    now.steps().shiftMicros()))
-        .toList();
-  }
-
-  private long lagOfSender() {
-    return WriterLag.between(change.senderMicros(), expiry.now().micros());
+    return lag.byFamily();
   }
 
   public TombstoneCounts addTombstonesTo(TombstoneCounts others) {
@@ -387,14 +367,8 @@ public final class EditBuilder {
     }
     long timestamp = unit.convert(given, schema.unit());
     NewCell version = version(column, timestamp, isPicked, value);
-    if (addsNothing.test(version)) {
-      return version;
-    }
-    FamilySpec family = schema.named(column.family());
-    family.requireAgreedAge(timestamp, change.senderMicros(), expiry.now().micros());
-    if (family.maxAgeMicros() <= 0 && lagOfSender() > 0) {
-      stampedFromBehind = stampedFromBehind.isEmpty() ? new LinkedHashSet<>() : stampedFromBehind;
-      stampedFromBehind.add(family);
+    if (!addsNothing.test(version)) {
+      lag.admit(schema.named(column.family()), timestamp);
     }
     return version;
   }
