@@ -3,6 +3,7 @@ package io.refloat.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -40,6 +41,31 @@ class LauncherTest {
     Process command = shell.redirectErrorStream(true).start();
 
     assertThat(new String(command.getInputStream().readAllBytes(), UTF_8)).contains("'René'");
+  }
+
+  @Test
+  void aNameThatWasKnownOutlivesTheNameService() throws Exception {
+    Path hosts = Files.writeString(folder.resolve("hosts"), "127.0.0.9 node\n");
+    String source =
+        """
+        void main(String[] hosts) throws Exception {
+          InetAddress.getByName("node");
+          Files.writeString(Path.of(hosts[0]), "");
+          Thread.sleep(1_500);
+          IO.println(InetAddress.getByName("node"));
+        }
+        """;
+    var java =
+        new ProcessBuilder(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "@../../scripts/jvm.options",
+            "-Dsun.net.inetaddr.ttl=1",
+            "-Djdk.net.hosts.file=" + hosts,
+            Files.writeString(folder.resolve("LookUp.java"), source).toString(),
+            hosts.toString());
+    Process program = java.redirectErrorStream(true).start();
+
+    assertThat(program.inputReader(UTF_8).readAllAsString()).contains("node/127.0.0.9");
   }
 
   @Test

@@ -90,6 +90,21 @@ public final class DeployedMachine {
     processes.awaitListening(nodes(), site);
   }
 
+  /** Stops the node of that name if it runs, starts it, and returns when it listens. */
+  public void restart(String name) throws IOException, InterruptedException {
+    List<Node> named = nodes().stream().filter(node -> node.name().equals(name)).toList();
+    if (named.isEmpty()) {
+      throw new IllegalArgumentException(
+          "this machine has no node '%s'; it has %s".formatted(name, nodes().stream().map(Node::name).toList()));
+    }
+    var site = new Site.Deployed(plan, folder);
+    try (var _ = folder.lock()) {
+      processes.stop(named);
+      processes.launch(named, site, Jvm::detached);
+    }
+    processes.awaitListening(named, site);
+  }
+
   /** Stops every node, and leaves no process. The data stays. */
   public void down() throws IOException, InterruptedException {
     try (var _ = folder.lock()) {

@@ -50,7 +50,7 @@ public final class ProbePort implements AutoCloseable {
   private ProbePort(Environment environment) throws IOException {
     selector = Selector.open();
     channel = DatagramChannel.open();
-    addresses = new ResolvedAddresses(environment);
+    addresses = new ResolvedAddresses();
     token = environment.secureRandom().nextLong();
   }
 

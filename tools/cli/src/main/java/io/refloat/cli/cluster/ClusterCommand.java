@@ -7,5 +7,5 @@ import picocli.CommandLine.Command;
     name = "cluster",
     description = "Start and stop a cluster on this machine, with a process for each node.",
     footer = "refloat cluster up",
-    subcommands = {UpCommand.class, DownCommand.class, StartCommand.class})
+    subcommands = {UpCommand.class, DownCommand.class, StartCommand.class, RestartCommand.class})
 public final class ClusterCommand {}

@@ -1,5 +1,7 @@
 package io.refloat.cli.cluster;
 
+import java.io.IOException;
+import io.refloat.cli.frame.Output;
 import io.refloat.cli.frame.Subcommand;
 import io.refloat.localcluster.LocalCluster;
 import io.refloat.localcluster.Node;
@@ -18,11 +20,15 @@ final class StartCommand extends Subcommand {
   @Override
   protected void run() throws Exception {
     LocalCluster local = LocalCluster.open(cluster().folder());
-    Node node = local.layout().node(name);
-    output().progress("starting " + name);
+    start(local.layout().node(name), local, output());
+  }
+
+  static void start(Node node, LocalCluster local, Output output) throws IOException, InterruptedException {
+    String name = node.name();
+    output.progress("starting " + name);
     local.start(List.of(node));
     long pid = local.process(node).orElseThrow().pid();
-    output().result(new Started(name, pid), () -> name + " is running, as process " + pid + ".");
+    output.result(new Started(name, pid), () -> name + " is running, as process " + pid + ".");
   }
 
   private record Started(String name, long pid) {}

@@ -53,6 +53,7 @@ import picocli.CommandLine.Option;
     name = "status",
     description = {
       "Show the cluster's nodes, and how many shards, operations and bytes it has.",
+      "It fails while shards are offline. With --json it does not: read shards.offline.",
       "A node is live, joining, paused, unreachable or dead; a file node may be retiring, retired or dead-disk; or just running, if those who would know more are down."
     },
     footer = {"refloat status", "refloat status --json --cluster 10.0.0.1:7000,10.0.1.1:7000"})
@@ -90,6 +91,10 @@ public final class StatusCommand extends Subcommand {
             }
           };
       output().result(report, report::text);
+      int offline = Objects.requireNonNullElse(report.shards().offline(), 0);
+      if (offline > 0 && !output().json()) {
+        throw new CommandFailure(offline + " of " + report.shards().total() + " shards are offline");
+      }
     }
   }
 

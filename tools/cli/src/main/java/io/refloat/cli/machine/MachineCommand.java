@@ -7,5 +7,5 @@ import picocli.CommandLine.Command;
     name = "machine",
     description = "Start and stop this machine's nodes of a cluster that spans many machines.",
     footer = "refloat machine status --dir /data/refloat",
-    subcommands = {MachineUpCommand.class, MachineStatusCommand.class, MachineDownCommand.class})
+    subcommands = {MachineUpCommand.class, MachineStatusCommand.class, MachineRestartCommand.class, MachineDownCommand.class})
 public final class MachineCommand {}

@@ -75,6 +75,27 @@ class LocalClusterTest {
   }
 
   @Test
+  void statusFailsWhileShardsAreOfflineAndARestartReplacesOneProcess() throws Exception {
+    succeed("cluster up --racks 3 --file-nodes 3 --servers 1 --coordinators 1");
+    succeed("table create t --family f --shards 2");
+    Map<String, JsonNode> before = nodes();
+    LocalCluster cluster = LocalCluster.open(folder);
+    cluster.refresh();
+
+    cluster.kill(named(cluster, "server-1"));
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(() -> assertThat(refloat("status").err()).contains("2 of 2 shards are offline"));
+    assertThat(refloat("status").exitCode()).isNotZero();
+    succeed("cluster restart server-1");
+    succeed("cluster restart file-node-1");
+
+    await().atMost(Duration.ofMinutes(1)).untilAsserted(() -> succeed("status"));
+    assertThat(nodes().get("file-node-1").get("pid")).isNotEqualTo(before.get("file-node-1").get("pid"));
+    assertThat(nodes().get("file-node-2").get("pid")).isEqualTo(before.get("file-node-2").get("pid"));
+  }
+
+  @Test
   void aPausedAndARestartedCatalogMemberStopNoRecoveryAndStatusExplainsALongerWait()
       throws Exception {
     succeed("cluster up --servers 2 --coordinators 1");

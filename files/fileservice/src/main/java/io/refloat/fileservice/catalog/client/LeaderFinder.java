@@ -41,6 +41,12 @@ final class LeaderFinder {
   /** So that a client has heard of a new member before it needs it. */
   private static final Duration REFRESH_EVERY = Duration.ofSeconds(5);
 
+  /**
+   * Well within the half hour after which an unused connection is closed. Followers would otherwise
+   * get every node's handshake in the middle of their election.
+   */
+  private static final Duration KEEP_CONNECTED_EVERY = Duration.ofMinutes(5);
+
   private final Network network;
   private final Environment environment;
   private final List<Address> seeds;
@@ -53,6 +59,7 @@ final class LeaderFinder {
   private long term;
   private @Nullable LeaderRoute leader;
   private long lastSearchNanos;
+  private long keptConnectedNanos;
   private final Map<Address, String> racks = new HashMap<>();
 
   /** The leader, for as long as a hint says that it may be silent. */
@@ -67,6 +74,7 @@ final class LeaderFinder {
     this.environment = environment;
     this.seeds = List.copyOf(seeds);
     this.lastSearchNanos = environment.nanos();
+    this.keptConnectedNanos = lastSearchNanos;
   }
 
   @Nullable LeaderRoute leader() {
@@ -161,11 +169,16 @@ final class LeaderFinder {
     return racks.getOrDefault(member, "");
   }
 
-  /** The leader knows every member, so nobody else is asked. */
+  /** The leader knows every member, so the others are asked only to keep their connections. */
   private synchronized Map<Address, Duration> beginRefresh() {
-    return leader == null || environment.since(lastSearchNanos).compareTo(REFRESH_EVERY) < 0
-        ? Map.of()
-        : beginInquiries(Set.of(leader.member()));
+    if (leader == null || environment.since(lastSearchNanos).compareTo(REFRESH_EVERY) < 0) {
+      return Map.of();
+    }
+    if (environment.since(keptConnectedNanos).compareTo(KEEP_CONNECTED_EVERY) < 0) {
+      return beginInquiries(Set.of(leader.member()));
+    }
+    keptConnectedNanos = environment.nanos();
+    return beginInquiries(members());
   }
 
   /** The members to ask now, and how long each may hold the call. */
