@@ -52,6 +52,11 @@ public enum Feature {
 
   // Clients' calls
 
+  /**
+   * Coordinators name each other to callers, so a server may report to one that it does not list.
+   */
+  LEARNED_COORDINATORS(11),
+
   // The cluster's time
 
   // Files, garbage and room

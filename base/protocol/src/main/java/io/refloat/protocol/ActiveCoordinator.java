@@ -28,16 +28,21 @@ import org.jspecify.annotations.Nullable;
  * others holds a question, which it answers on taking over; so a silent one costs no timeout.
  *
  * <p>It binds its network to the cluster that they {@linkplain ClusterChoice agree on}, and uses no
- * other's.
+ * other's. Coordinators name each other, so it follows the cluster to addresses that it was never
+ * given.
  */
 public final class ActiveCoordinator {
   private static final Duration SEARCH_WHEN_LOST = Duration.ofMillis(40);
   private static final Duration SEARCH_WHEN_WAITING = Duration.ofMillis(200);
   private static final Duration LOCATE_WAIT = Duration.ofSeconds(2);
   private static final Duration LOCATE_TIMEOUT = LOCATE_WAIT.plusSeconds(1);
+
+  /** Even with no call to make, so that it hears of new coordinators before the old have gone. */
+  private static final Duration REFRESH_EVERY = Duration.ofSeconds(10);
+
   private static final Status CLOSED = Status.CANCELLED.withDescription("the client was closed");
 
-  private final List<Address> coordinators;
+  private final boolean isServer;
   private final Network network;
   private final Environment environment;
   private final ClusterBinding cluster = new ClusterBinding();
@@ -45,6 +50,7 @@ public final class ActiveCoordinator {
   // Guarded by this. Nothing is sent or completed while it is held.
   private final Set<Call<?, ?>> calls = new LinkedHashSet<>();
   private final Set<Address> beingAsked = new HashSet<>();
+  private final CoordinatorList coordinators;
   private final ClusterChoice choice;
   private @Nullable Active active;
 
@@ -55,6 +61,7 @@ public final class ActiveCoordinator {
   private final Map<Address, Long> followed = new HashMap<>();
 
   private boolean closed;
+  private boolean isRefreshing;
   private boolean searchDue;
   private boolean urgentSearchDue;
   private volatile String lastTrouble = "";
@@ -63,10 +70,22 @@ public final class ActiveCoordinator {
   private record Active(Address address, long generation) {}
 
   public ActiveCoordinator(List<Address> coordinators, Network network, Environment environment) {
+    this(coordinators, network, environment, false);
+  }
+
+  /** It tells the listed coordinators that they are listed, which new clients go by. */
+  public static ActiveCoordinator forServer(
+      List<Address> coordinators, Network network, Environment environment) {
+    return new ActiveCoordinator(coordinators, network, environment, true);
+  }
+
+  private ActiveCoordinator(
+      List<Address> coordinators, Network network, Environment environment, boolean isServer) {
     if (coordinators.isEmpty()) {
       throw new IllegalArgumentException("no coordinator address was given");
     }
-    this.coordinators = List.copyOf(coordinators);
+    this.coordinators = new CoordinatorList(coordinators, environment);
+    this.isServer = isServer;
     this.network = network;
     this.environment = environment;
     this.choice = new ClusterChoice(Set.copyOf(coordinators), environment);
@@ -163,25 +182,34 @@ public final class ActiveCoordinator {
   }
 
   private void search() {
-    for (Address address : coordinators) {
-      if (shouldAsk(address)) {
-        LocateRequest question = question(address);
-        long askedNanos = environment.nanos();
-        Network.withoutThrowing(
-                () -> network.call(address, AdminGrpc.getLocateMethod(), question, LOCATE_TIMEOUT))
-            .whenComplete(
-                (reply, failure) -> {
-                  lastTrouble =
-                      failure == null ? "" : "; " + address + " gave " + describe(failure);
-                  located(address, question, reply);
-                  // Or else a takeover before the next search would go unheard until then.
-                  if (reply != null
-                      && environment.since(askedNanos).compareTo(SEARCH_WHEN_WAITING) > 0) {
-                    search();
-                  }
-                });
+    beginAsking(false).forEach(this::ask);
+  }
+
+  private void refresh() {
+    synchronized (this) {
+      if (closed) {
+        return;
       }
+      environment.after(REFRESH_EVERY, this::refresh);
     }
+    beginAsking(true).forEach(this::ask);
+  }
+
+  private void ask(Address address) {
+    LocateRequest question = question(address);
+    long askedNanos = environment.nanos();
+    Network.withoutThrowing(
+            () -> network.call(address, AdminGrpc.getLocateMethod(), question, LOCATE_TIMEOUT))
+        .whenComplete(
+            (reply, failure) -> {
+              lastTrouble = failure == null ? "" : "; " + address + " gave " + describe(failure);
+              located(address, question, reply);
+              // Or else a takeover before the next search would go unheard until then.
+              if (reply != null
+                  && environment.since(askedNanos).compareTo(SEARCH_WHEN_WAITING) > 0) {
+                search();
+              }
+            });
   }
 
   /** Its first cause says whether a connection was refused, or a certificate. */
@@ -199,13 +227,21 @@ public final class ActiveCoordinator {
     return LocateRequest.newBuilder()
         .setKnownGeneration(known)
         .setMissedGeneration(named > known && unconfirmed.isEmpty() ? named : 0)
+        .setListedInCluster(isServer && coordinators.wasGiven(to) ? network.cluster() : 0)
         .setWaitMillis(hold ? (int) LOCATE_WAIT.toMillis() : 0)
         .build();
   }
 
-  private synchronized boolean shouldAsk(Address address) {
-    boolean believedActive = active != null && active.address().equals(address);
-    return !calls.isEmpty() && !believedActive && beingAsked.add(address);
+  /** A search needs a call that waits, and leaves out the one that has that call. */
+  private synchronized List<Address> beginAsking(boolean isRefresh) {
+    var asked = new ArrayList<Address>();
+    for (Address address : coordinators.all()) {
+      boolean believedActive = active != null && active.address().equals(address);
+      if ((isRefresh || (!calls.isEmpty() && !believedActive)) && beingAsked.add(address)) {
+        asked.add(address);
+      }
+    }
+    return asked;
   }
 
   private void located(Address address, LocateRequest question, @Nullable LocateReply reply) {
@@ -213,19 +249,10 @@ public final class ActiveCoordinator {
     List<Call<?, ?>> resend;
     synchronized (this) {
       beingAsked.remove(address);
-      if (reply == null) {
+      if (reply != null) {
+        heard(address, question, reply);
+      } else if (coordinators.wasGiven(address)) {
         choice.failed(address);
-      } else {
-        choice.heard(address, reply);
-        if (!reply.getActive() && question.getWaitMillis() > 0) {
-          followed.put(address, reply.getGeneration());
-        }
-      }
-      if (reply != null && reply.getActive() && !cluster.isForeign(reply.getClusterId())) {
-        unconfirmed.merge(
-            reply.getClusterId(),
-            new Active(address, reply.getGeneration()),
-            BinaryOperator.maxBy(Comparator.comparingLong(Active::generation)));
       }
       found = confirm();
       if (found == null || (active != null && active.generation() >= found.generation())) {
@@ -234,8 +261,32 @@ public final class ActiveCoordinator {
       active = found;
       generation = found.generation();
       resend = new ArrayList<>(calls);
+      if (!isRefreshing) {
+        isRefreshing = true;
+        environment.after(REFRESH_EVERY, this::refresh);
+      }
     }
     resend.forEach(call -> call.sendTo(found));
+  }
+
+  /** Only those that it was given have a say in which cluster is meant. */
+  private synchronized void heard(Address address, LocateRequest question, LocateReply reply) {
+    if (coordinators.wasGiven(address)) {
+      choice.heard(address, reply);
+    }
+    if (!reply.getActive() && question.getWaitMillis() > 0) {
+      followed.put(address, reply.getGeneration());
+    }
+    if (cluster.isForeign(reply.getClusterId())) {
+      return;
+    }
+    coordinators.learnFrom(reply);
+    if (reply.getActive()) {
+      unconfirmed.merge(
+          reply.getClusterId(),
+          new Active(address, reply.getGeneration()),
+          BinaryOperator.maxBy(Comparator.comparingLong(Active::generation)));
+    }
   }
 
   /** A network that is bound already, as a server's is by its storage, needs no agreement. */
@@ -259,11 +310,11 @@ public final class ActiveCoordinator {
         : Optional.empty();
   }
 
-  private String whyNoneAnswered(Duration timeout) {
+  private synchronized String whyNoneAnswered(Duration timeout) {
     return doubt()
         .orElse(
             "no active coordinator among %s answered within %d ms%s"
-                .formatted(coordinators, timeout.toMillis(), lastTrouble));
+                .formatted(coordinators.all(), timeout.toMillis(), lastTrouble));
   }
 
   private synchronized @Nullable Active knownActive() {

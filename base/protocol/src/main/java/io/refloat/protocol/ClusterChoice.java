@@ -94,12 +94,17 @@ final class ClusterChoice {
           "%s may have the wrong storage, since other coordinators wait for another: %s"
               .formatted(named.keySet(), elsewhere));
     }
-    if (repliesOf(cluster).allMatch(LocateReply::getWithoutServers)) {
+    if (repliesOf(cluster).noneMatch(ClusterChoice::isListedByServers)) {
       return Optional.of(
-          "%s may have the wrong storage, since no server has reported to it and the other coordinators do not confirm it; start a server or another coordinator, or list only this one"
+          "%s may have the wrong storage, since no server has reported to it and the other coordinators do not confirm it; start a server or another coordinator, give the cluster's id, or list only this one"
               .formatted(named.keySet()));
     }
     return Optional.empty();
+  }
+
+  /** Before version 11, only a server that listed a coordinator could report to it. */
+  private static boolean isListedByServers(LocateReply reply) {
+    return reply.hasListedByServers() ? reply.getListedByServers() : !reply.getWithoutServers();
   }
 
   /** One that is starting votes with those whose storage it waits for. */

@@ -15,6 +15,7 @@ import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.time.EnginePace;
 import io.refloat.coordinator.time.Timekeeping;
 import io.refloat.environment.Environment;
+import io.refloat.environment.Feature;
 import io.refloat.environment.Metrics;
 import io.refloat.environment.SilenceFeed;
 import io.refloat.environment.VersionGate;
@@ -364,7 +365,12 @@ public final class Coordinator implements AutoCloseable {
   private LocateReply locate(RunnerStatus status) {
     // Storage gives its id without blocking once it has answered any call.
     long clusterId = status.generation() > 0 ? storage.clusterId() : ClusterBinding.UNKNOWN;
-    return LocateReply.newBuilder()
+    var reply = LocateReply.newBuilder();
+    if (version.allows(Feature.LEARNED_COORDINATORS)) {
+      reply.setListedByServers(known.isListedIn(clusterId));
+      reply.addAllKnownCoordinators(topology.coordinatorsBeside(status.activeName()));
+    }
+    return reply
         .setName(settings.name())
         .setRack(settings.rack())
         .setActive(status.active())

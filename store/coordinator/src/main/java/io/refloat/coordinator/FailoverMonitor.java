@@ -189,9 +189,9 @@ final class FailoverMonitor implements AutoCloseable {
   }
 
   /**
-   * Callers ask only the coordinators in their lists, and the active one may be in none, or on a
-   * machine whose name has been given to another. Whoever takes over is found by those who asked,
-   * so this does not go back and forth.
+   * Callers may be unable to reach the active one, or it may be on a machine whose name has been
+   * given to another. Whoever takes over is found by those who asked, so this does not go back and
+   * forth.
    *
    * @param suspected the generation that nobody may be able to find, or 0
    */
@@ -204,7 +204,7 @@ final class FailoverMonitor implements AutoCloseable {
       unfoundSinceNanos = environment.nanos();
     } else if (missed && environment.since(unfoundSinceNanos).compareTo(silence) >= 0) {
       log.warn(
-          "Taking over from {}, which callers cannot find; is it in their lists of coordinators, and the only process of that address?",
+          "Taking over from {}, which callers cannot find; can they reach it, and is it the only process of that address?",
           runner.status().activeName());
       runner.takeOverFrom(generation);
     }

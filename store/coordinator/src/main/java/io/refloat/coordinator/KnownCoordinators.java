@@ -3,6 +3,7 @@ package io.refloat.coordinator;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Timeouts;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.ClusterBinding;
 import io.refloat.protocol.admin.CoordinatorIdentity;
 import io.refloat.protocol.admin.LocateRequest;
 import io.refloat.protocol.inspection.CoordinatorStatus;
@@ -14,11 +15,13 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * The coordinators that this process has heard from. Nothing lists them, but every standby keeps
- * asking the active one whether it lives. For display and for their clocks, and safe to use from
- * any thread.
+ * asking the active one whether it lives. For display, for their clocks and for callers, and safe
+ * to use from any thread.
  */
 final class KnownCoordinators {
   /** With this one, as many as the cluster's history keeps. */
@@ -34,6 +37,9 @@ final class KnownCoordinators {
   private final SequencedMap<String, Heard> others = new LinkedHashMap<>();
 
   private volatile CoordinatorIdentity own = CoordinatorIdentity.getDefaultInstance();
+
+  /** The ids of the clusters whose servers list this process. Any but its own is a mistake. */
+  private final Set<Long> listedIn = ConcurrentHashMap.newKeySet();
 
   private record Heard(CoordinatorIdentity identity, long nanos) {}
 
@@ -59,6 +65,11 @@ final class KnownCoordinators {
    * console sends a browser to these addresses.
    */
   void askedBy(LocateRequest request) {
+    if (request.getListedInCluster() != ClusterBinding.UNKNOWN
+        && AccessControl.callerHas(AccessRole.NODE)
+        && listedIn.size() < MOST_KEPT) {
+      listedIn.add(request.getListedInCluster());
+    }
     if (request.hasStandby() && AccessControl.callerHas(AccessRole.NODE)) {
       if (request.getStandby().getSerializedSize() > MOST_IDENTITY_BYTES) {
         throw new IllegalArgumentException(
@@ -69,6 +80,10 @@ final class KnownCoordinators {
       Address.parse(request.getStandby().getAddress()); // here it fails only the request
       heard(request.getStandby());
     }
+  }
+
+  boolean isListedIn(long cluster) {
+    return listedIn.contains(cluster);
   }
 
   synchronized void heard(CoordinatorIdentity other) {

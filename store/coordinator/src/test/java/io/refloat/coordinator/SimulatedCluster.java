@@ -103,7 +103,11 @@ final class SimulatedCluster {
 
   /** Starts a coordinator that is in nobody's list. */
   Member launchUnlistedCoordinator() throws Exception {
-    return launchCoordinator(new Address("spare", 1), "r0");
+    return launchUnlistedCoordinator("spare");
+  }
+
+  Member launchUnlistedCoordinator(String host) throws Exception {
+    return launchCoordinator(new Address(host, 1), "r0");
   }
 
   /** Starts one on a machine of its own, which takes a listed address for its own. */
@@ -126,7 +130,10 @@ final class SimulatedCluster {
   Member active() {
     status();
     var reply = call(AdminGrpc.getLocateMethod(), LocateRequest.getDefaultInstance());
-    return coordinators.get(Integer.parseInt(reply.getName().substring(1)));
+    return coordinators.stream()
+        .filter(it -> it.node().host().equals(reply.getName()))
+        .findAny()
+        .orElseThrow();
   }
 
   <Q, R> R call(MethodDescriptor<Q, R> method, Q request) {

@@ -93,7 +93,7 @@ public final class StorageServer implements AutoCloseable {
   public static StorageServer start(
       ServerSettings settings, Environment environment, Network network, SharedStorage storage) {
     BlockCodec.load(); // not in the middle of a recovery
-    var coordinator = new ActiveCoordinator(settings.coordinators(), network, environment);
+    var coordinator = ActiveCoordinator.forServer(settings.coordinators(), network, environment);
     var budget = new MemoryBudget(environment, settings.budgetBytes());
     var scheduler = new RequestScheduler(environment, budget, network.afterTurn(environment));
     var clock = new ServerClock(environment, settings.identity().machine(), settings.timeouts());

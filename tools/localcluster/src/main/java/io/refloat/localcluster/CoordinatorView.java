@@ -11,9 +11,12 @@ import io.refloat.protocol.admin.ServerStatus;
 import io.refloat.protocol.security.ProcessCredentials;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * What the coordinators say at one moment. Unlike a client it asks once, and never retries.
@@ -25,6 +28,29 @@ public record CoordinatorView(
     Map<Address, LocateReply> answers,
     Optional<ClusterStatus> status,
     Optional<String> wrongCluster) {
+  /** Also asks the coordinators that the given ones name. */
+  public static CoordinatorView askAll(Network network, List<Address> given, Duration timeout) {
+    CoordinatorView first = ask(network, given, timeout);
+    Set<String> answering =
+        first.answers.values().stream().map(LocateReply::getName).collect(Collectors.toSet());
+    List<Address> named =
+        first.answers.values().stream()
+            .flatMap(it -> it.getKnownCoordinatorsList().stream())
+            .map(Address::parse)
+            .filter(it -> !given.contains(it))
+            .distinct()
+            .toList();
+    CoordinatorView rest = ask(network, named, timeout);
+    var answers = new LinkedHashMap<>(first.answers);
+    rest.answers.forEach(
+        (address, answer) -> {
+          if (!answering.contains(answer.getName())) { // or it was given by another of its names
+            answers.put(address, answer);
+          }
+        });
+    return new CoordinatorView(answers, first.status.or(rest::status), first.wrongCluster);
+  }
+
   public static CoordinatorView ask(Network network, List<Address> coordinators, Duration timeout) {
     var locate = LocateRequest.getDefaultInstance();
     var report = GetStatusRequest.getDefaultInstance();

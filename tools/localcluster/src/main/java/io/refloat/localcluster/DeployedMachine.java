@@ -95,7 +95,8 @@ public final class DeployedMachine {
     List<Node> named = nodes().stream().filter(node -> node.name().equals(name)).toList();
     if (named.isEmpty()) {
       throw new IllegalArgumentException(
-          "this machine has no node '%s'; it has %s".formatted(name, nodes().stream().map(Node::name).toList()));
+          "this machine has no node '%s'; it has %s"
+              .formatted(name, nodes().stream().map(Node::name).toList()));
     }
     var site = new Site.Deployed(plan, folder);
     try (var _ = folder.lock()) {

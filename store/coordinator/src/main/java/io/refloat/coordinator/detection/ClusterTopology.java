@@ -64,6 +64,15 @@ public final class ClusterTopology {
     return coordinators.get();
   }
 
+  /** Their addresses, with that of the active one as the log names it, unless that is empty. */
+  public List<String> coordinatorsBeside(String active) {
+    return Stream.concat(
+            Stream.of(active), coordinators().stream().map(it -> it.address().toString()))
+        .filter(it -> !it.isEmpty())
+        .distinct()
+        .toList();
+  }
+
   List<WatchedNode> servers() {
     return servers;
   }

@@ -69,7 +69,7 @@ public final class SimulatedServer {
     this.name = node.host();
     this.rack = rack;
     this.address = new Address(name, 1);
-    this.coordinator = new ActiveCoordinator(coordinators, node.network(), node);
+    this.coordinator = ActiveCoordinator.forServer(coordinators, node.network(), node);
     drafts = new DraftedOpens(node, Timeouts.DEFAULT);
     node.network()
         .listen(

@@ -1,10 +1,10 @@
 package io.refloat.cli.cluster;
 
-import java.io.IOException;
 import io.refloat.cli.frame.Output;
 import io.refloat.cli.frame.Subcommand;
 import io.refloat.localcluster.LocalCluster;
 import io.refloat.localcluster.Node;
+import java.io.IOException;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -23,7 +23,8 @@ final class StartCommand extends Subcommand {
     start(local.layout().node(name), local, output());
   }
 
-  static void start(Node node, LocalCluster local, Output output) throws IOException, InterruptedException {
+  static void start(Node node, LocalCluster local, Output output)
+      throws IOException, InterruptedException {
     String name = node.name();
     output.progress("starting " + name);
     local.start(List.of(node));

@@ -93,7 +93,8 @@ public final class StatusCommand extends Subcommand {
       output().result(report, report::text);
       int offline = Objects.requireNonNullElse(report.shards().offline(), 0);
       if (offline > 0 && !output().json()) {
-        throw new CommandFailure(offline + " of " + report.shards().total() + " shards are offline");
+        throw new CommandFailure(
+            offline + " of " + report.shards().total() + " shards are offline");
       }
     }
   }
@@ -194,7 +195,7 @@ public final class StatusCommand extends Subcommand {
   }
 
   private StatusReport ofRemote(List<Address> coordinators, Network network) {
-    var view = CoordinatorView.ask(network, coordinators, TIMEOUT);
+    var view = CoordinatorView.askAll(network, coordinators, TIMEOUT);
     if (view.answers().isEmpty()) {
       throw new CommandFailure(
           view.wrongCluster().orElse("no coordinator answers at " + coordinators + tlsHint()));
@@ -202,7 +203,9 @@ public final class StatusCommand extends Subcommand {
     Optional<CatalogView> catalog = CatalogView.find(network, members, TIMEOUT);
     var nodes = new ArrayList<NodeStatus>();
     catalog.ifPresent(leader -> nodes.addAll(remoteStorage(leader.status())));
-    coordinators.forEach(address -> nodes.add(remoteCoordinator(address, view)));
+    Stream.concat(coordinators.stream(), view.answers().keySet().stream())
+        .distinct()
+        .forEach(address -> nodes.add(remoteCoordinator(address, view)));
     view.servers().forEach(server -> nodes.add(remoteServer(server)));
     var heard = GatewayView.ask(network, gateways, TIMEOUT);
     gateways.forEach(address -> nodes.add(remoteGateway(address, heard)));

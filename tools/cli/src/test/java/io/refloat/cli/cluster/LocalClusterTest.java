@@ -85,14 +85,17 @@ class LocalClusterTest {
     cluster.kill(named(cluster, "server-1"));
     await()
         .atMost(Duration.ofMinutes(1))
-        .untilAsserted(() -> assertThat(refloat("status").err()).contains("2 of 2 shards are offline"));
+        .untilAsserted(
+            () -> assertThat(refloat("status").err()).contains("2 of 2 shards are offline"));
     assertThat(refloat("status").exitCode()).isNotZero();
     succeed("cluster restart server-1");
     succeed("cluster restart file-node-1");
 
     await().atMost(Duration.ofMinutes(1)).untilAsserted(() -> succeed("status"));
-    assertThat(nodes().get("file-node-1").get("pid")).isNotEqualTo(before.get("file-node-1").get("pid"));
-    assertThat(nodes().get("file-node-2").get("pid")).isEqualTo(before.get("file-node-2").get("pid"));
+    assertThat(nodes().get("file-node-1").get("pid"))
+        .isNotEqualTo(before.get("file-node-1").get("pid"));
+    assertThat(nodes().get("file-node-2").get("pid"))
+        .isEqualTo(before.get("file-node-2").get("pid"));
   }
 
   @Test

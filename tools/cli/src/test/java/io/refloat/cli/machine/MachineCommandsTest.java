@@ -99,7 +99,8 @@ class MachineCommandsTest {
     JsonNode after = succeed("machine restart " + STORE + "-server-1 --json" + dirOf(STORE)).json();
     assertThat(after.get(3).get("pid")).isNotEqualTo(before.get(3).get("pid"));
     assertThat(after.get(0)).isEqualTo(before.get(0));
-    assertThat(refloat("machine restart server-9" + dirOf(STORE)).err()).contains("no node 'server-9'");
+    assertThat(refloat("machine restart server-9" + dirOf(STORE)).err())
+        .contains("no node 'server-9'");
     assertThat(refloat(up(STORE, "--file-nodes 3")).err()).contains("server-1 is running");
 
     for (String host : List.of(STORE, CONTROL)) {

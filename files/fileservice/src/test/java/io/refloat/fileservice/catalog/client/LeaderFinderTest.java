@@ -3,7 +3,6 @@ package io.refloat.fileservice.catalog.client;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import io.refloat.environment.ClusterVersion;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Routes;
@@ -13,6 +12,7 @@ import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class LeaderFinderTest {
