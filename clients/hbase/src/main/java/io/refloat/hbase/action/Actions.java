@@ -38,7 +38,12 @@ public final class Actions {
     return call ->
         new RowWrite(mutations.getRow(), mutations.getMutations())
             .start(call)
-            .thenApply(it -> Result.create(it.cells(), true));
+            .thenApply(
+                it -> {
+                  Result result = Result.create(it.cells()); // given a flag too, it drops the cells
+                  result.setExists(true);
+                  return result;
+                });
   }
 
   public static Work<CheckAndMutateResult> checkAndMutate(CheckAndMutate request) {

@@ -90,7 +90,8 @@ final class FilterWalk {
 
   /** The nearest row at which any family goes on, if the filter has sent all of them somewhere. */
   Optional<byte[]> soughtRow() {
-    if (cursors.size() != scan.numFamilies() && !Filters.seeksAlikeInAllFamilies(filter)) {
+    if (cursors.size() != scan.numFamilies()
+        && !Filters.seeksAlikeInAllFamilies(scan.getFilter())) {
       return Optional.empty(); // a family that has not been met may have cells on the way
     }
     Cell nearest = null;

@@ -2,6 +2,7 @@ package io.refloat.hbase.read;
 
 import io.refloat.hbase.mapping.Failures;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -21,7 +22,9 @@ final class Filters {
   static Filter copyOf(Filter filter) throws IOException {
     try {
       Object bytes = filter.toByteArray();
-      return (Filter) filter.getClass().getMethod("parseFrom", byte[].class).invoke(null, bytes);
+      var copy =
+          (Filter) filter.getClass().getMethod("parseFrom", byte[].class).invoke(null, bytes);
+      return anyIn(copy, MendedFuzzyFilter::isNeededFor) ? mended(copy) : copy;
     } catch (ReflectiveOperationException | RuntimeException e) {
       IOException refusal =
           Failures.refusal(
@@ -70,6 +73,23 @@ final class Filters {
             it -> it instanceof PageFilter page ? Math.max(1, page.getPageSize()) : Long.MAX_VALUE)
         .min()
         .orElse(Long.MAX_VALUE);
+  }
+
+  private static Filter mended(Filter filter) throws IOException {
+    if (MendedFuzzyFilter.isNeededFor(filter)) {
+      return MendedFuzzyFilter.of(filter);
+    }
+    var children = new ArrayList<Filter>();
+    for (Filter child : childrenOf(filter)) {
+      children.add(mended(child));
+    }
+    if (filter instanceof FilterList list) {
+      return new FilterList(list.getOperator(), children);
+    }
+    if (filter instanceof SkipFilter) {
+      return new SkipFilter(children.get(0));
+    }
+    return filter instanceof WhileMatchFilter ? new WhileMatchFilter(children.get(0)) : filter;
   }
 
   private static boolean isChoice(Filter filter) {

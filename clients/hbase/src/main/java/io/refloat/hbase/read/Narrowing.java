@@ -92,17 +92,18 @@ final class Narrowing {
         && !FetchPlan.countsCellsOfFamilies(scan)) {
       tests = testsOf(all, scan);
     }
-    return new FetchPlan(cells, selectKeys(all), tests, true);
+    return new FetchPlan(cells, selectKeys(all, scan), tests, true);
   }
 
   private static boolean areAll(List<Filter> filters, Set<Class<?>> classes) {
     return filters.stream().allMatch(it -> classes.contains(it.getClass()));
   }
 
-  private static Keys selectKeys(List<Filter> filters) {
+  /** In reverse, what HBase makes of ranges depends on the rows between them. */
+  private static Keys selectKeys(List<Filter> filters, Scan scan) {
     Keys keys = Keys.ALL;
     for (Filter filter : filters) {
-      if (filter instanceof MultiRowRangeFilter ranges) {
+      if (filter instanceof MultiRowRangeFilter ranges && !scan.isReversed()) {
         return Keys.ALL.in(ranges.getRowRanges().stream().map(Narrowing::withItsEnds).toList());
       }
       if (filter instanceof PrefixFilter prefix && prefix.getPrefix() != null) {

@@ -5,6 +5,7 @@ import static org.apache.hadoop.hbase.HConstants.LATEST_TIMESTAMP;
 import com.google.protobuf.ByteString;
 import io.refloat.client.Cell;
 import io.refloat.client.RowChange;
+import io.refloat.environment.clock.ClockLimits;
 import io.refloat.hbase.mapping.KeyValues;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -30,12 +31,15 @@ final class StoredRow {
     columns =
         cells.stream()
             .collect(Collectors.groupingBy(it -> new QualifiedColumn(it.family(), it.qualifier())));
-    // This machine's clock may be behind the servers'.
+    // This machine's clock may be behind the servers'. But they also stamp an increment of a
+    // version in the future.
+    long clock = System.currentTimeMillis();
     now =
         cells.stream()
             .filter(Cell::picked)
             .mapToLong(Cell::timestamp)
-            .reduce(System.currentTimeMillis(), Math::max);
+            .filter(millis -> millis <= clock + ClockLimits.MOST_SKEW_MICROS / 1_000)
+            .reduce(clock, Math::max);
   }
 
   /** No put goes beneath the cell that met a check, whose timestamp is given. */
@@ -74,12 +78,12 @@ final class StoredRow {
     if (isHidden(column, millis)) {
       return (counters, values) -> PlannedChange.cell(change, column, now, value);
     }
-    // A server tells only the newest version's timestamp, which would not be the one that it
-    // picked.
+    // A server tells only the newest version's timestamp, so one that it picks beneath is
+    // estimated.
     if (millis != LATEST_TIMESTAMP || reachesIntoFuture(column, checkedMillis)) {
-      long chosen = millis == LATEST_TIMESTAMP ? now : millis;
-      RowEdit.put(change, column, chosen, value);
-      return (counters, values) -> PlannedChange.cell(change, column, chosen, value);
+      RowEdit.put(change, column, millis, value);
+      long told = millis == LATEST_TIMESTAMP ? now : millis;
+      return (counters, values) -> PlannedChange.cell(change, column, told, value);
     }
     change
         .putNewest(column.family(), column.qualifier(), value)
