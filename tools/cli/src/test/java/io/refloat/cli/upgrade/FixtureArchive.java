@@ -1,5 +1,6 @@
 package io.refloat.cli.upgrade;
 
+import io.refloat.protocol.table.Granularity;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.TextFormat;
@@ -53,7 +54,15 @@ final class FixtureArchive {
             "%s family %s: %d versions, age %s"
                 .formatted(table.name(), family.name(), family.maxVersions(), family.maxAge()));
       }
-      Scan everything = Scan.all().select(Cells.NEWEST.versions(1_000).tellPicked());
+      if (!table.settings().attributes().isEmpty()) {
+        lines.add(
+            "%s disabled: %b, read-only: %b, %s".formatted(table.name(), table.settings().disabled(), table.settings().readOnly(), table.settings().attributes()));
+      }
+      if (table.settings().disabled()) {
+        continue;
+      }
+      Cells cells = Cells.NEWEST.versions(1_000).tellPicked();
+      Scan everything = Scan.all().select(table.granularity() == Granularity.ANY_MILLIS ? cells.inMillis() : cells);
       for (Row row : client.table(table.name()).scan(everything)) {
         row.cells().forEach(cell -> lines.add(table.name() + " " + line(row.key(), cell)));
       }
