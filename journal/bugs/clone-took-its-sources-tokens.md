@@ -1,6 +1,6 @@
 # A clone dropped writes whose tokens only its source had seen
 
-Id: CN14, BC1, CN21. Status: fixed in part: only from cluster version 10.
+Id: CN14, BC1, CN21. Status: fixed for every clone that can now be made.
 
 Found by: an independent test of the clients at `2e3b458a`, on real processes.
 
@@ -26,5 +26,5 @@ To look up both ids would have needed nothing stored, but a clone of a backup fr
 
 ## What is left
 
-A clone that is made at version 9 still shares its source's tokens, since older servers and gateways cannot tell them apart. `67bf8071` took no tokens.
-`ClonedTokensTest.soDoesOneThatIsMadeAtVersion9` shows the dropped write, and is expected to fail.
+A clone that was made at version 9 still shares its source's tokens, until its shards forget them. No release finalized to that version, and the page on upgrading states it.
+None can be made any more, since [a cluster rises to 10 as it starts](../decisions/running-at-one-version.md). `ClonedTokensTest.soDoesOneOfAClusterThatWasStoppedAtVersion9` asserts that.

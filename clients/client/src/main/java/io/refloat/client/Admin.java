@@ -129,8 +129,7 @@ public final class Admin {
 
   /**
    * The same, but its deadline counts from now however late it arrives, and it commits only if this
-   * process still waits when it is ready to. After 5 s of silence it is cancelled. It needs cluster
-   * version 10.
+   * process still waits when it is ready to. After 5 s of silence it is cancelled.
    */
   public Operation attend(OperationRequest request, CompletableFuture<?> left) {
     return attend(request, left, RemoteCaller.PRESENT);

@@ -109,7 +109,7 @@ public final class OperationRequest {
 
   /**
    * The same alteration, but refused or rolled back if its table, or a family that it names, was
-   * made after {@code seen}. It needs cluster version 9.
+   * made after {@code seen}.
    */
   public OperationRequest keepingTo(TableSchema seen) {
     if (!message.hasAlterTable()) {
@@ -270,7 +270,7 @@ public final class OperationRequest {
         : withSource(source -> source.setMaxAgeMicros(micros));
   }
 
-  /** The same clone, but with no limits on versions. It needs cluster version 10. */
+  /** The same clone, but with no limits on versions. */
   public OperationRequest keepingAllVersions() {
     return withSource(source -> source.setKeepsAllVersions(true));
   }

@@ -167,8 +167,7 @@ public final class RowChange {
 
   /**
    * For a proxy whose caller may send a change again through another. All changes of a row with the
-   * same token and step share one outcome, for as long as the shard remembers it. It needs cluster
-   * version 9.
+   * same token and step share one outcome, for as long as the shard remembers it.
    *
    * @param step tells apart the changes that one request leads to
    * @param firstSentMillis unless 0, a change that may have been forgotten fails with {@code

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * What some work knows of a table's families.
  *
  * @param token the servers' token for them, or 0, which asks for one
- * @param dropped null if the servers have told no names, as before cluster version 9
+ * @param dropped null if the servers have told no names
  */
 record KnownFamilies(
     long table, long token, Map<String, Integer> ids, @Nullable DroppedFamilies dropped) {

@@ -8,7 +8,6 @@ import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.RowKey;
 import io.refloat.coordinator.state.RowKeyRange;
-import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.ShardState;
 import io.refloat.protocol.control.OpenedEpoch;
 import java.util.List;
@@ -16,11 +15,9 @@ import java.util.Optional;
 
 /** A split or merge whose record the procedure log may have lost, and its commit. */
 record LostReshaping(Operation operation, List<ShardState> parents, ClusterChange commit) {
-  /** The shards that now have the rows of an open. A server of version 9 names only its id. */
+  /** The shards that now have the rows of an open. */
   static List<ShardState> shardsUnder(OpenedEpoch open, ClusterState state) {
-    if (open.getTableId() == 0) {
-      return state.findShard(new ShardId(open.getShardId())).stream().toList();
-    }
+
     return state.tables().stream()
         .filter(it -> it.id().value() == open.getTableId())
         .flatMap(table -> state.shardsIn(table, StateWire.range(open.getRange())))
@@ -30,7 +27,7 @@ record LostReshaping(Operation operation, List<ShardState> parents, ClusterChang
   /** The one that would make a shard of just that range if it were committed now. */
   static Optional<LostReshaping> behind(OpenedEpoch child, ClusterState state) {
     List<ShardState> parents = shardsUnder(child, state);
-    if (child.getTableId() == 0 || parents.isEmpty()) {
+    if (parents.isEmpty()) {
       return Optional.empty();
     }
     String name = state.table(parents.getFirst().table()).name();

@@ -95,7 +95,7 @@ public sealed interface ClusterChange {
 
   /**
    * Cuts the last shard of a table that is being created at further keys. The new last one stays
-   * closed until {@code isLast}. From cluster version 7.
+   * closed until {@code isLast}.
    */
   record TableExtended(String name, List<RowKey> splitKeys, boolean isLast) implements OfTable {}
 

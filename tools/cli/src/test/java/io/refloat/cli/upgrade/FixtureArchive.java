@@ -1,6 +1,5 @@
 package io.refloat.cli.upgrade;
 
-import io.refloat.protocol.table.Granularity;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.TextFormat;
@@ -11,6 +10,7 @@ import io.refloat.client.RefloatClient;
 import io.refloat.client.Row;
 import io.refloat.client.Scan;
 import io.refloat.client.TableInfo;
+import io.refloat.protocol.table.Granularity;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -56,13 +56,20 @@ final class FixtureArchive {
       }
       if (!table.settings().attributes().isEmpty()) {
         lines.add(
-            "%s disabled: %b, read-only: %b, %s".formatted(table.name(), table.settings().disabled(), table.settings().readOnly(), table.settings().attributes()));
+            "%s disabled: %b, read-only: %b, %s"
+                .formatted(
+                    table.name(),
+                    table.settings().disabled(),
+                    table.settings().readOnly(),
+                    table.settings().attributes()));
       }
       if (table.settings().disabled()) {
         continue;
       }
       Cells cells = Cells.NEWEST.versions(1_000).tellPicked();
-      Scan everything = Scan.all().select(table.granularity() == Granularity.ANY_MILLIS ? cells.inMillis() : cells);
+      Scan everything =
+          Scan.all()
+              .select(table.granularity() == Granularity.ANY_MILLIS ? cells.inMillis() : cells);
       for (Row row : client.table(table.name()).scan(everything)) {
         row.cells().forEach(cell -> lines.add(table.name() + " " + line(row.key(), cell)));
       }

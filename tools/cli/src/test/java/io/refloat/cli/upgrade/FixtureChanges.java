@@ -35,8 +35,10 @@ record FixtureChanges(RefloatClient client) {
     Family versions = Family.named("f").withMaxVersions(9);
     admin.run(OperationRequest.createTable(RANGES, List.of(versions), List.of()));
     // Only once, since so much in a later stage would have its log split ahead.
- client.table(RANGES).write(RowChange.of("large").put("f", "q", " ".repeat(Limits.MAX_RETURNED_BYTES)));
- Family ageing = Family.named("f").withMaxAge(Duration.ofDays(36_500)).withMaxVersions(9);
+    client
+        .table(RANGES)
+        .write(RowChange.of("large").put("f", "q", " ".repeat(Limits.MAX_RETURNED_BYTES)));
+    Family ageing = Family.named("f").withMaxAge(Duration.ofDays(36_500)).withMaxVersions(9);
     admin.run(
         OperationRequest.createTable(MILLIS, List.of(ageing), List.of(), Granularity.ANY_MILLIS));
     for (String table : List.of("read-only", "disabled")) {
@@ -79,7 +81,7 @@ record FixtureChanges(RefloatClient client) {
   private static void append(Table table, String stage) {
     table.write(RowChange.of(stage).put("f", "q", "first"));
     table.write(RowChange.of(stage).append("f", Q, copyFromUtf8(", then")).readValue("f", Q));
-    
+
     try {
       table.write(RowChange.of("large").append("f", Q, copyFromUtf8("more")).readValue("f", Q));
       checkState(false, "a value that is too large was returned");

@@ -75,10 +75,10 @@ final class FixtureWriter {
       admin.run(OperationRequest.splitShard(PLAIN, copyFromUtf8("10-g")));
       admin.run(OperationRequest.mergeShards(AGEING, admin.shards(AGEING).get(1).start()));
       new FixtureCopies(client, folder).write();
- var changes = new FixtureChanges(client);
- changes.createTables();
- changes.write("flushed");
- changes.flush();
+      var changes = new FixtureChanges(client);
+      changes.createTables();
+      changes.write("flushed");
+      changes.flush();
       return flushed;
     }
   }
@@ -96,12 +96,12 @@ final class FixtureWriter {
       new FixtureCopies(client, folder).load();
       List<String> inRuns = cells.write(client, "runs", Instant.now().minus(SECOND_RUN_AGO));
       FixtureCells.delete(client, "runs");
- new FixtureChanges(client).write("runs");
+      new FixtureChanges(client).write("runs");
       cells.writeLarge(client, "runs");
       await("runs", () -> shareIn(files(storage, "ahead/"), inRuns) > 0.9);
       List<String> inTail = cells.write(client, "tail", Instant.now().minus(SECOND_RUN_AGO));
       FixtureCells.delete(client, "tail");
- new FixtureChanges(client).write("tail");
+      new FixtureChanges(client).write("tail");
       awaitExpiry(client);
       new FixtureCopies(client, folder).writeBatchAndMove();
       List<String> listing = FixtureArchive.listingOf(client);
