@@ -10,7 +10,8 @@ public final class EndlessLoop {
     }
   }
 
-  static void untilDone(Runnable round) {
+  /** Runs {@code round} again for as long as it meets a full heap. */
+  public static void untilDone(Runnable round) {
     while (true) {
       try {
         round.run();

@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
 import java.util.random.RandomGenerator;
 
@@ -57,6 +58,14 @@ public interface Environment {
   /** The processor time that this process has used, or zero where that is unknown. For display. */
   default Duration cpuTime() {
     return Duration.ZERO;
+  }
+
+  /**
+   * A count that rises whenever the heap has been full, and now and then when it has not. Any
+   * thread may then have dropped the step that it was at.
+   */
+  default long memoryShortages() {
+    return 0;
   }
 
   /** How many threads can compute at once. */
@@ -151,7 +160,7 @@ public interface Environment {
    * Waits for a future that ends by itself within {@code timeout}. In a real process a full heap or
    * stack can lose its completion, so there this gives up some seconds later, and needs no alarm.
    */
-  default <T> T awaitUnlessLost(CompletableFuture<T> future, Duration timeout)
+  default <T> T awaitUnlessLost(Future<T> future, Duration timeout)
       throws InterruptedException, ExecutionException, TimeoutException {
     return future.get();
   }

@@ -1,37 +1,66 @@
 package io.refloat.environment;
 
 import java.time.Duration;
-import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One alarm at a time. A flag would do for that, but an application's full heap can lose an alarm,
- * and the flag would then stay set for ever. Thread-safe.
+ * Runs one action by the earliest time that anybody has asked for, with one alarm at a time. A flag
+ * would do for that, but an application's full heap or stack can lose an alarm, and the flag would
+ * then stay set for ever. Thread-safe.
  */
 public final class Reminder {
-  private static final long NONE = Long.MIN_VALUE;
-  private static final Duration LOST_AFTER = Duration.ofMillis(500);
+  private static final long LOST_AFTER_NANOS = Duration.ofMillis(500).toNanos();
 
   private final Environment environment;
-  private final Duration delay;
-  private final AtomicLong setAtNanos = new AtomicLong(NONE);
+  private final Runnable action;
+  private volatile @Nullable Setting latest;
+  private volatile boolean isCancelled;
 
-  public Reminder(Environment environment, Duration delay) {
-    this.environment = environment;
-    this.delay = delay;
+  private final class Setting implements Runnable {
+    final long dueNanos;
+    volatile boolean hasRung;
+    volatile Environment.@Nullable Alarm alarm;
+
+    Setting(long dueNanos) {
+      this.dueNanos = dueNanos;
+    }
+
+    @Override
+    public void run() {
+      hasRung = true;
+      EndlessLoop.untilDone(action);
+    }
   }
 
-  /** Does nothing while an earlier alarm is still to come. The action may be run more than once. */
-  public void set(Runnable action) {
-    long before = setAtNanos.get();
-    long now = environment.nanos();
-    boolean isComing = before != NONE && now - before < delay.toNanos() + LOST_AFTER.toNanos();
-    if (!isComing && setAtNanos.compareAndSet(before, now)) {
-      environment.after(
-          delay,
-          () -> {
-            setAtNanos.compareAndSet(now, NONE);
-            EndlessLoop.untilDone(action);
-          });
+  /** The action may be run sooner or more often than was asked. */
+  public Reminder(Environment environment, Runnable action) {
+    this.environment = environment;
+    this.action = action;
+  }
+
+  /** Does nothing while an alarm for that time or an earlier one is still to come. */
+  public void setBy(long dueNanos, long nowNanos) {
+    Setting known = latest;
+    boolean isComing =
+        known != null
+            && !known.hasRung
+            && known.dueNanos - dueNanos <= 0
+            && nowNanos - known.dueNanos < LOST_AFTER_NANOS;
+    if (!isComing && !isCancelled) {
+      var next = new Setting(dueNanos);
+      next.alarm = environment.after(Duration.ofNanos(Math.max(dueNanos - nowNanos, 0)), next);
+      // Only now, so that nobody relies on an alarm that could not be set.
+      latest = next;
+    }
+  }
+
+  /** For good. The action may still run, if several threads have set alarms at once. */
+  public void cancel() {
+    isCancelled = true;
+    Setting known = latest;
+    Environment.Alarm alarm = known == null ? null : known.alarm;
+    if (alarm != null) {
+      alarm.cancel();
     }
   }
 }

@@ -7,9 +7,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -23,6 +23,7 @@ final class SystemEnvironment implements Environment {
 
   private static final long MACHINE = bootId();
   private static final SleepMeter SLEEP = SleepMeter.ofThisKernel();
+  private static final MemoryShortages SHORTAGES = new MemoryShortages();
   private static final CpuPressure PRESSURE = new CpuPressure(System.nanoTime());
 
   static final SystemEnvironment INSTANCE = new SystemEnvironment(Metrics.NONE, Runnable::run);
@@ -70,6 +71,11 @@ final class SystemEnvironment implements Environment {
   }
 
   @Override
+  public long memoryShortages() {
+    return SHORTAGES.count();
+  }
+
+  @Override
   public double slowdown() {
     return PRESSURE.slowdown();
   }
@@ -85,7 +91,7 @@ final class SystemEnvironment implements Environment {
   }
 
   @Override
-  public <T> T awaitUnlessLost(CompletableFuture<T> future, Duration timeout)
+  public <T> T awaitUnlessLost(Future<T> future, Duration timeout)
       throws InterruptedException, ExecutionException, TimeoutException {
     long nanos = timeout.toNanos();
     // In several waits, so that one pause of this process cannot use them all up.

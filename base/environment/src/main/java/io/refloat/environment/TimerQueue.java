@@ -5,7 +5,9 @@ import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs actions at their times, on one thread, and takes no lock.
@@ -26,7 +28,8 @@ final class TimerQueue {
     }
   }
 
-  private final ConcurrentNavigableMap<Due, Runnable> actions = new ConcurrentSkipListMap<>();
+  private final ConcurrentNavigableMap<Due, AtomicReference<@Nullable Runnable>> actions =
+      new ConcurrentSkipListMap<>();
   private final AtomicLong numbers = new AtomicLong();
   private final long origin = System.nanoTime();
   private final Thread thread;
@@ -44,18 +47,22 @@ final class TimerQueue {
   Environment.Alarm add(long delayNanos, Runnable action) {
     long number = numbers.getAndIncrement();
     var due = new Due(now() + Math.max(Math.min(delayNanos, LONGEST_NANOS), 0), number);
-    actions.put(due, action);
+    var unclaimed = new AtomicReference<@Nullable Runnable>(action);
+    actions.put(due, unclaimed);
     if (number == 0) {
       thread.start();
     } else if (due.nanos() < wakesAt) {
       LockSupport.unpark(thread);
     }
-    return () -> actions.remove(due);
+    return () -> {
+      unclaimed.set(null);
+      actions.remove(due);
+    };
   }
 
   private void runOrAwaitFirst() {
     wakesAt = Long.MAX_VALUE;
-    Map.Entry<Due, Runnable> first = actions.firstEntry();
+    Map.Entry<Due, AtomicReference<@Nullable Runnable>> first = actions.firstEntry();
     long next = first == null ? Long.MAX_VALUE : first.getKey().nanos();
     if (first == null || next > now()) {
       wakesAt = next;
@@ -63,8 +70,13 @@ final class TimerQueue {
       Thread.interrupted();
       LockSupport.parkNanos(this, next - now());
       afterSleep.run();
-    } else if (actions.remove(first.getKey()) != null) {
-      first.getValue().run();
+    } else {
+      Runnable action = first.getValue().getAndSet(null);
+      if (action != null) {
+        action.run();
+      }
+      // Only now: a removal needs memory after it has taken effect, and could so lose the action.
+      actions.remove(first.getKey());
     }
   }
 

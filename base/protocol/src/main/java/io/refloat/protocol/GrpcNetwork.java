@@ -25,6 +25,7 @@ import io.grpc.stub.StreamObserver;
 import io.grpc.util.MutableHandlerRegistry;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
@@ -70,6 +71,7 @@ public final class GrpcNetwork implements Network, Network.Gradual {
 
   private final Map<Address, PeerCalls> peers = new ConcurrentHashMap<>();
   private final Map<Long, CallFrames.Receiver> streams = new ConcurrentHashMap<>();
+  private final Map<Address, EventLoop> loopsOfPeers = new ConcurrentHashMap<>();
   private final Optional<TlsCredentials> tls;
   private final Metrics metrics;
   private final VersionGate version;
@@ -317,6 +319,15 @@ public final class GrpcNetwork implements Network, Network.Gradual {
   }
 
   @Override
+  public Executor threadOf(Address peer, Environment environment) {
+    return loopsOfPeers.computeIfAbsent(peer, it -> loopsForCalls().next());
+  }
+
+  private EventLoopGroup loopsForCalls() {
+    return lendsLoops ? EventLoops.Callers.GROUP : EventLoops.Common.GROUP;
+  }
+
+  @Override
   public boolean offersToRelay() {
     return offersToRelay;
   }
@@ -325,10 +336,11 @@ public final class GrpcNetwork implements Network, Network.Gradual {
     NettyChannelBuilder builder = channelFor(socket, () -> peer(peer).noteProgress());
     if (controlPeers.contains(peer)) {
       builder.eventLoopGroup(EventLoops.Control.GROUP).channelType(NioSocketChannel.class);
-    } else if (lendsLoops) {
-      builder.eventLoopGroup(EventLoops.Callers.GROUP).channelType(EpollSocketChannel.class);
     } else {
-      builder.eventLoopGroup(EventLoops.Common.GROUP).channelType(EventLoops.Serving.OUTGOING);
+      EventLoop own = loopsOfPeers.get(peer);
+      builder
+          .eventLoopGroup(own != null ? own : loopsForCalls())
+          .channelType(lendsLoops ? EpollSocketChannel.class : EventLoops.Serving.OUTGOING);
     }
     return open(builder, socket, peer);
   }

@@ -84,6 +84,14 @@ public interface Network extends AutoCloseable {
     return task -> environment.start("after-turn", task);
   }
 
+  /**
+   * Runs brief tasks that never block, one at a time. If this is asked before the first call to
+   * {@code peer}, they run on the thread of its connection, so a call that they make wakes nobody.
+   */
+  default Executor threadOf(Address peer, Environment environment) {
+    return task -> environment.after(Duration.ZERO, task);
+  }
+
   /** Whether a call tells its callee that this process can relay for it. */
   default boolean offersToRelay() {
     return false;

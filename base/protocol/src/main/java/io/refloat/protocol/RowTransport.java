@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
 
@@ -89,7 +90,7 @@ public interface RowTransport {
   }
 
   /** Waits for the answer to one request, and gives up if it has outlasted its timeout. */
-  default <T> T await(CompletableFuture<T> answer)
+  default <T> T await(Future<T> answer)
       throws InterruptedException, ExecutionException, TimeoutException {
     return answer.get();
   }

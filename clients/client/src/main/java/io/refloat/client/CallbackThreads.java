@@ -1,5 +1,6 @@
 package io.refloat.client;
 
+import io.refloat.environment.EndlessLoop;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Reminder;
 import io.refloat.environment.Signal;
@@ -26,7 +27,7 @@ final class CallbackThreads implements Executor {
   /** Java 17 has no cheap threads, so one is kept between bursts. */
   private static final Duration KEPT_IDLE = Duration.ofSeconds(1);
 
-  /** Work that completes a future, and then runs its callbacks. */
+  /** Work that completes a future, and then runs its callbacks. It is safe to repeat. */
   record Completion(Future<?> future, Runnable work) implements Runnable {
     @Override
     public void run() {
@@ -48,9 +49,13 @@ final class CallbackThreads implements Executor {
   private final AtomicBoolean hasBegunToClose = new AtomicBoolean();
   private volatile boolean hasClosed;
 
+  // What each look leaves for the next.
+  private volatile int nextHelpers = 1;
+  private volatile long finishedAtLastLook;
+
   CallbackThreads(Environment environment) {
     this.environment = environment;
-    looks = new Reminder(environment, LONGEST_WAIT);
+    looks = new Reminder(environment, this::look);
     news = new Signal(environment);
   }
 
@@ -63,9 +68,9 @@ final class CallbackThreads implements Executor {
     }
     news.raise();
     if (hasThread.compareAndSet(false, true)) {
-      start(this::runUntilIdle);
+      startFirstThread();
     }
-    watch(1);
+    watch();
   }
 
   /**
@@ -103,6 +108,15 @@ final class CallbackThreads implements Executor {
     }
     while (!hasClosed) {
       environment.sleep(LOOK_EVERY);
+    }
+  }
+
+  private void startFirstThread() {
+    try {
+      start(this::runUntilIdle);
+    } catch (VirtualMachineError e) {
+      hasThread.set(false);
+      throw e;
     }
   }
 
@@ -144,33 +158,37 @@ final class CallbackThreads implements Executor {
     for (Task task = tasks.poll(); task != null; task = tasks.poll()) {
       // One callback's interrupt must not fail the next one's calls.
       Thread.interrupted();
-      task.work.run();
+      EndlessLoop.untilDone(task.work);
       finished.incrementAndGet();
     }
   }
 
-  /** While no callback ends, each may be waiting for one that is queued, so the help doubles. */
-  private void watch(int helpers) {
-    if (tasks.isEmpty()) {
-      return;
+  private void watch() {
+    if (!tasks.isEmpty()) {
+      long now = environment.nanos();
+      looks.setBy(now + LONGEST_WAIT.toNanos(), now);
     }
-    long finishedBefore = finished.get();
-    looks.set(
-        () -> {
-          Task oldest = tasks.peek();
-          boolean late =
-              oldest != null && environment.since(oldest.queuedNanos).compareTo(LONGEST_WAIT) >= 0;
-          int started = late ? (int) tasks.stream().limit(helpers).count() : 0;
-          // Cheap threads share a few carriers, and cannot begin while callbacks hold them all.
-          boolean lacksCarriers = threadsYetToBegin.get() > 0;
-          for (int i = 0; i < started; i++) {
-            if (lacksCarriers) {
-              environment.startDedicated(THREAD_NAME, this::runAll);
-            } else {
-              start(this::runAll);
-            }
-          }
-          watch(started > 0 && finished.get() == finishedBefore ? 2 * started : 1);
-        });
+  }
+
+  /** While no callback ends, each may be waiting for one that is queued, so the help doubles. */
+  private void look() {
+    Task oldest = tasks.peek();
+    boolean late =
+        oldest != null && environment.since(oldest.queuedNanos).compareTo(LONGEST_WAIT) >= 0;
+    long finishedNow = finished.get();
+    int helpers = finishedNow == finishedAtLastLook ? nextHelpers : 1;
+    int started = late ? (int) tasks.stream().limit(helpers).count() : 0;
+    // Cheap threads share a few carriers, and cannot begin while callbacks hold them all.
+    boolean lacksCarriers = threadsYetToBegin.get() > 0;
+    for (int i = 0; i < started; i++) {
+      if (lacksCarriers) {
+        environment.startDedicated(THREAD_NAME, this::runAll);
+      } else {
+        start(this::runAll);
+      }
+    }
+    nextHelpers = Math.max(2 * started, 1);
+    finishedAtLastLook = finishedNow;
+    watch();
   }
 }

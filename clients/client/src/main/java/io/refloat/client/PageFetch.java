@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.refloat.client.RefloatException.Code;
 import io.refloat.client.RefloatException.Effect;
 import io.refloat.client.ScanCursor.Step;
+import io.refloat.client.routing.Promise;
 import io.refloat.protocol.RowTransport;
 import io.refloat.protocol.data.ScanReply;
 import io.refloat.protocol.data.ScanRequest;
@@ -78,7 +79,7 @@ final class PageFetch {
 
   /** Nobody else may complete the result. */
   CompletableFuture<Step> fetch(RowTransport.Scans scans) {
-    var fresh = new CompletableFuture<Step>();
+    var fresh = new Promise<Step>();
     CompletableFuture<Step> running;
     do {
       running = latestTry.get();
@@ -106,22 +107,17 @@ final class PageFetch {
     return transport.scansWithOneTimeout(source.table);
   }
 
-  private void ask(CompletableFuture<Step> page, RowTransport.Scans scans) {
-    if (cursor.position() == null) {
-      page.complete(new Step(List.of(), cursor));
-      return;
+  private void ask(Promise<Step> page, RowTransport.Scans scans) {
+    try {
+      if (cursor.position() == null) {
+        page.succeed(new Step(List.of(), cursor));
+      } else {
+        ScanRequest request = cursor.request();
+        page.follow(replyTo(request, scans), reply -> take(request, reply, page, scans));
+      }
+    } catch (RuntimeException | VirtualMachineError e) {
+      page.settle(null, e);
     }
-    // In a stage, so that whatever is thrown fails this try, and does not leave it running.
-    var unused =
-        CompletableFuture.completedFuture(cursor)
-            .thenApply(ScanCursor::request)
-            .thenCompose(
-                request -> replyTo(request, scans).thenAccept(it -> take(request, it, page, scans)))
-            .exceptionally(
-                failure -> {
-                  page.completeExceptionally(failure);
-                  return null;
-                });
   }
 
   private CompletableFuture<ScanReply> replyTo(ScanRequest request, RowTransport.Scans scans) {
@@ -130,21 +126,24 @@ final class PageFetch {
     }
     CompletableFuture<ScanReply> sent = sentAhead;
     sentAhead = null;
+    if (sent == null) {
+      return scans.send(request);
+    }
     // It may have timed out while nobody was waiting.
-    return sent == null
-        ? scans.send(request)
-        : sent.exceptionallyCompose(failure -> scans.send(request));
+    var reply = new Promise<ScanReply>();
+    Promise.whenDone(
+        sent,
+        (ahead, failure) ->
+            reply.follow(failure == null ? sent : scans.send(request), reply::succeed));
+    return reply;
   }
 
   private void take(
-      ScanRequest request,
-      ScanReply reply,
-      CompletableFuture<Step> page,
-      RowTransport.Scans scans) {
+      ScanRequest request, ScanReply reply, Promise<Step> page, RowTransport.Scans scans) {
     Step step = stepAfter(request, reply);
     boolean inARow = step.cursor().isInARow();
     if (!step.rows().isEmpty() || (!inARow && afterNoRows == AfterNoRows.END_THE_PAGE)) {
-      page.complete(step);
+      page.succeed(step);
       return;
     }
     cursor = step.cursor();

@@ -31,6 +31,7 @@ public final class RefloatClient implements AutoCloseable {
   private final RowTransport rows;
   private final Admin admin;
   private final CallbackThreads callbacks;
+  private final BatchPacer pacer;
 
   private RefloatClient(
       List<Address> coordinators, ClientOptions options, Network network, Environment environment) {
@@ -42,6 +43,7 @@ public final class RefloatClient implements AutoCloseable {
         new Router(
             coordinator, network, environment, options.timeout(), options.maxOutstandingBytes());
     this.callbacks = new CallbackThreads(environment);
+    this.pacer = new BatchPacer(options.maxOutstandingBytes());
     this.rows = router.transport();
     var ageLimits = new AgeLimitCheck(environment, ClockLimits.MOST_SKEW_MICROS);
     this.admin =
@@ -56,6 +58,7 @@ public final class RefloatClient implements AutoCloseable {
     this.router = shared.router;
     this.admin = shared.admin;
     this.callbacks = shared.callbacks;
+    this.pacer = shared.pacer;
     this.rows = rows;
   }
 
@@ -100,7 +103,7 @@ public final class RefloatClient implements AutoCloseable {
 
   /** A handle that costs nothing. Whether the table exists shows at the first request. */
   public Table table(String name) {
-    return new Table(name, rows, callbacks);
+    return new Table(name, rows, callbacks, pacer);
   }
 
   /** Begins a bulk load, which needs the role {@code admin}. The caller must close it. */

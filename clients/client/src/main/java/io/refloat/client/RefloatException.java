@@ -1,6 +1,8 @@
 package io.refloat.client;
 
+import com.google.common.util.concurrent.SettableFuture;
 import io.grpc.Status;
+import io.refloat.client.routing.Promise;
 import io.refloat.client.routing.RequestFailure;
 import io.refloat.environment.Callbacks;
 import io.refloat.protocol.BlockingCaller;
@@ -9,9 +11,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
@@ -68,8 +70,7 @@ public class RefloatException extends RuntimeException {
 
   /** A way to wait for an answer. */
   interface Wait<T> {
-    T until(CompletableFuture<T> answer)
-        throws InterruptedException, ExecutionException, TimeoutException;
+    T until(Future<T> answer) throws InterruptedException, ExecutionException, TimeoutException;
   }
 
   private final Code code;
@@ -173,7 +174,7 @@ public class RefloatException extends RuntimeException {
     var translated = new CompletableFuture<R>();
     // One that has not been returned yet has no callbacks.
     Executor completer = future.isDone() ? Runnable::run : callbacks;
-    Callbacks.whenDone(
+    Promise.whenDone(
         future,
         (value, failure) ->
             completer.execute(
@@ -195,7 +196,7 @@ public class RefloatException extends RuntimeException {
   }
 
   static <T> T await(CompletableFuture<T> answer, boolean changes) {
-    return await(answer, changes, CompletableFuture::get);
+    return await(answer, changes, Future::get);
   }
 
   static <T> T await(CompletableFuture<T> answer, boolean changes, Wait<T> wait) {
@@ -218,10 +219,18 @@ public class RefloatException extends RuntimeException {
     try {
       return wait.until(answer);
     } catch (RejectedExecutionException noSpareThreadInItsPool) {
-      var answered = new CountDownLatch(1);
-      Callbacks.whenDone(answer, (value, failure) -> answered.countDown());
-      answered.await();
-      return answer.get();
+      // A wait for this kind of future asks the pool for nothing.
+      SettableFuture<T> copy = SettableFuture.create();
+      Callbacks.whenDone(
+          answer,
+          (value, failure) -> {
+            if (failure == null) {
+              copy.set(value);
+            } else {
+              copy.setException(failure);
+            }
+          });
+      return wait.until(copy);
     }
   }
 

@@ -1,8 +1,8 @@
 package io.refloat.client;
 
-import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import io.refloat.client.routing.Promise;
 import io.refloat.protocol.BlockingCaller;
 import io.refloat.protocol.Limits;
 import io.refloat.protocol.RemoteCaller;
@@ -38,23 +38,26 @@ public final class Table {
   private final String name;
   private final RowTransport router;
   private final Executor callbacks;
+  private final BatchPacer pacer;
   private final PieceListener pieceListener;
   private final @Nullable Caller caller;
 
   private record Caller(
       CompletableFuture<?> left, Supplier<Optional<Duration>> timeLeft, RemoteCaller remote) {}
 
-  Table(String name, RowTransport router, Executor callbacks) {
-    this(name, router, callbacks, PieceListener.NONE, null);
+  Table(String name, RowTransport router, Executor callbacks, BatchPacer pacer) {
+    this(name, router, callbacks, pacer, PieceListener.NONE, null);
   }
 
   private Table(
       String name,
       RowTransport router,
       Executor callbacks,
+      BatchPacer pacer,
       PieceListener pieceListener,
       @Nullable Caller caller) {
     this.callbacks = callbacks;
+    this.pacer = pacer;
     this.caller = caller;
     this.pieceListener = pieceListener;
     this.name = name;
@@ -80,7 +83,7 @@ public final class Table {
 
   /** Like {@link #pinned}, for work that began by looking up this {@link TableInfo#id}. */
   public Table pinnedTo(long tableId) {
-    return new Table(name, router.pinned(tableId), callbacks, pieceListener, caller);
+    return new Table(name, router.pinned(tableId), callbacks, pacer, pieceListener, caller);
   }
 
   /** What a {@link #pinned} handle keeps to, once it has had an answer. */
@@ -92,7 +95,7 @@ public final class Table {
    * Like {@link #pinned}, for work that began on a handle with this {@link #pin}, in any client.
    */
   public Table resuming(RowTransport.Pin pin) {
-    return new Table(name, router.resuming(pin), callbacks, pieceListener, caller);
+    return new Table(name, router.resuming(pin), callbacks, pacer, pieceListener, caller);
   }
 
   /**
@@ -115,7 +118,8 @@ public final class Table {
 
   /** The same, and runs {@code onDropped} when a row is begun again, which frees its pieces. */
   public Table withPieceListener(Consumer<Row> listener, Runnable onDropped) {
-    return new Table(name, router, callbacks, new PieceListener(listener, onDropped), caller);
+    return new Table(
+        name, router, callbacks, pacer, new PieceListener(listener, onDropped), caller);
   }
 
   /**
@@ -139,7 +143,8 @@ public final class Table {
   /** The same for a caller that may have left unnoticed. */
   public Table abandoningWritesWhen(
       CompletableFuture<?> left, Supplier<Optional<Duration>> timeLeft, RemoteCaller remote) {
-    return new Table(name, router, callbacks, pieceListener, new Caller(left, timeLeft, remote));
+    return new Table(
+        name, router, callbacks, pacer, pieceListener, new Caller(left, timeLeft, remote));
   }
 
   /**
@@ -148,7 +153,7 @@ public final class Table {
    * network's threads. So their callbacks must never block, or they hold up the whole process.
    */
   public Table awaited() {
-    return new Table(name, router.awaited(), Runnable::run, pieceListener, caller);
+    return new Table(name, router.awaited(), Runnable::run, pacer, pieceListener, caller);
   }
 
   public WriteResult write(RowChange change) {
@@ -164,17 +169,22 @@ public final class Table {
     return send(change.toMessage());
   }
 
-  /** Like {@link #writeAllAsync}, but waits for all, and throws a {@link BatchException}. */
+  /**
+   * Like {@link #writeAllAsync}, but waits for all, and throws a {@link BatchException}. A batch of
+   * any length paces itself by the client's memory, and each change has its own timeout. Once none
+   * has succeeded for a whole timeout, those that have not been begun fail too.
+   */
   public List<WriteResult> writeAll(List<RowChange> changes) {
     var results = new ArrayList<WriteResult>(changes.size());
     var failures = new TreeMap<Integer, RefloatException>();
     var left = new CompletableFuture<Boolean>();
-    Table sender = awaited().pinned().alsoAbandoningWritesWhen(left);
-    Supplier<WriteBatch> batch = Suppliers.memoize(() -> new WriteBatch(changes, sender::sendAll));
-    try {
-      for (var outcome : BlockingCaller.sendAll(() -> batch.get().outcomes())) {
+    var batch = new WriteBatch(changes, awaited().pinned().alsoAbandoningWritesWhen(left)::sendAll);
+    try (BatchPacer.Window window = pacer.open(batch, router)) {
+      BlockingCaller.sendAll(window::sendPart);
+      window.sendRest();
+      for (var outcome : batch.outcomes()) {
         try {
-          results.add(resultOf(awaitOrStop(outcome, batch.get())));
+          results.add(resultOf(awaitOrStop(outcome, batch)));
         } catch (RefloatException e) {
           failures.put(results.size() + failures.size(), e);
         }
@@ -192,13 +202,14 @@ public final class Table {
    * Sends many changes, each of which succeeds or fails alone. Changes to the same row take effect
    * in the order given: each waits for the one before. If that one fails, the rest of the row's are
    * not sent, unless it was invalid and is certain to have had no effect. The batch is {@linkplain
-   * #pinned pinned}.
+   * #pinned pinned}. It does not pace itself, so what exceeds the client's memory is refused.
    */
   public List<CompletableFuture<WriteResult>> writeAllAsync(List<RowChange> changes) {
-    return new WriteBatch(changes, pinned()::sendAll)
-        .outcomes().stream()
-            .map(it -> resultOf(it))
-            .collect(Collectors.toCollection(ArrayList::new));
+    var batch = new WriteBatch(changes, pinned()::sendAll);
+    batch.begin(Long.MAX_VALUE);
+    return batch.outcomes().stream()
+        .map(it -> resultOf(it))
+        .collect(Collectors.toCollection(ArrayList::new));
   }
 
   /**
@@ -299,25 +310,27 @@ public final class Table {
     RowTransport.Scans pieces = router.scansWithOneTimeout(name);
     var results = new ArrayList<CompletableFuture<Optional<Row>>>(gets.size());
     for (CompletableFuture<Got> answer : router.getAll(name, gets)) {
-      results.add(
-          RefloatException.translating(
-              answer.thenCompose(got -> whole(got.getRow(), cells, pieces)), false, callbacks));
+      var row = new Promise<Optional<Row>>();
+      row.follow(answer, got -> readWhole(got.getRow(), cells, pieces, row));
+      results.add(RefloatException.translating(row, false, callbacks));
     }
     return results;
   }
 
   /** A row that did not fit in one reply is read again by a scan, which can go on with it. */
-  private CompletableFuture<Optional<Row>> whole(
-      io.refloat.protocol.data.Row row, Cells cells, RowTransport.Scans pieces) {
+  private void readWhole(
+      io.refloat.protocol.data.Row row,
+      Cells cells,
+      RowTransport.Scans pieces,
+      Promise<Optional<Row>> whole) {
     if (!row.getMore()) {
-      return CompletableFuture.completedFuture(
-          Optional.of(Row.of(row)).filter(it -> !it.cells().isEmpty()));
+      whole.succeed(Optional.of(Row.of(row)).filter(it -> !it.cells().isEmpty()));
+      return;
     }
     // It needs no pin: the server has the row begun again if its table or families have changed.
     ScanCursor start = ScanCursor.atStartOf(Scan.row(row.getKey()).select(cells));
-    return new PageFetch(pageSource(), PageFetch.AfterNoRows.GO_ON_IN_THE_SAME_TIMEOUT, start)
-        .fetch(pieces)
-        .thenApply(page -> page.rows().stream().findFirst());
+    var fetch = new PageFetch(pageSource(), PageFetch.AfterNoRows.GO_ON_IN_THE_SAME_TIMEOUT, start);
+    whole.follow(fetch.fetch(pieces), page -> whole.succeed(page.rows().stream().findFirst()));
   }
 
   /**

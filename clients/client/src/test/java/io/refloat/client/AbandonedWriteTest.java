@@ -74,6 +74,8 @@ class AbandonedWriteTest {
 
           List<WeakReference<ByteString>> values =
               Stream.generate(() -> writeAndGiveUp(table)).limit(20).toList();
+          // The simulation lets the queue read its mail only while this thread waits.
+          simulation.driver().sleep(ofMillis(1));
           System.gc();
 
           assertThat(values.stream().filter(it -> !it.refersTo(null)).count()).isZero();

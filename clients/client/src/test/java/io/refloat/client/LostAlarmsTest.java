@@ -9,7 +9,6 @@ import com.google.protobuf.ByteString;
 import io.refloat.client.RefloatException.Code;
 import io.refloat.client.RefloatException.Effect;
 import io.refloat.environment.Environment;
-import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.data.Outcome;
 import io.refloat.protocol.data.Refusal;
@@ -71,7 +70,6 @@ class LostAlarmsTest {
   }
 
   @Test
-  @KnownBug(id = "CN29", failsWith = "no answer within 2000 ms: NOT_SERVING")
   void soItIsForARequestWithAShortTimeout() {
     Simulation.run(
         1,
@@ -83,7 +81,6 @@ class LostAlarmsTest {
   }
 
   @Test
-  @KnownBug(id = "CL15", failsWith = "[the request]")
   void aFutureWhoseAlarmWasLostEndsByItsTimeout() {
     Simulation.run(
         1,

@@ -1,5 +1,7 @@
 package io.refloat.client.routing;
 
+import io.refloat.client.routing.RequestState.Troubles;
+import io.refloat.protocol.Address;
 import io.refloat.protocol.data.DroppedFamilies;
 import io.refloat.protocol.data.ScanRequest;
 import java.util.Objects;
@@ -7,55 +9,48 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** One try of a request on one shard. Its fields may be read without the router's lock. */
+/** One try of a request on one shard. What changes of it belongs to its {@link ServerQueue}. */
 final class Attempt {
   final Request request;
+  final ShardRoute route;
 
   /** The lowest leaves its lane first. */
   final long number;
 
-  final long shardId;
   final long stamp;
 
-  final int timesHeldUp;
+  /** Those of the earlier attempts. */
+  final Troubles troubles;
 
   /** It was sent with no time left, only because its caller had not shown that it still waits. */
-  volatile boolean wasUnwanted;
+  boolean wasUnwanted;
 
-  /** Where it was queued. Used only under the router's lock. */
+  /** Where it was queued. */
   @Nullable SendQueue lane;
 
   /** The token that it was sent with. */
-  volatile long familySet;
+  long familySet;
 
   /** Belongs to its {@link TablePin}. */
   boolean isGuess;
 
-  private final @Nullable ShardRoute route;
-
-  Attempt(Request request, long shardId) {
-    this(request, shardId, request.route);
-  }
-
-  /** For a request that may not be listed with its route yet. */
-  Attempt(Request request, long shardId, @Nullable ShardRoute route) {
+  Attempt(Request request, RequestState state, long stamp) {
     this.request = request;
+    this.route = Objects.requireNonNull(state.route());
     this.number =
         request.body instanceof ScanRequest scan && scan.getFollowsShortPage()
             ? Long.MIN_VALUE + request.number
             : request.number;
-    this.shardId = shardId;
-    this.stamp = request.stamp;
-    this.timesHeldUp = request.timesHeldUp;
-    this.route = route;
+    this.stamp = stamp;
+    this.troubles = state.troubles();
   }
 
-  ShardRoute route() {
-    return Objects.requireNonNull(route);
+  Address server() {
+    return Objects.requireNonNull(route.server);
   }
 
   long tableId() {
-    return route().tableId;
+    return route.tableId;
   }
 
   /** Gives its pin's families, as they stand now, to the message that is being built. */
@@ -74,14 +69,14 @@ final class Attempt {
     return Objects.requireNonNull(lane);
   }
 
-  /** Whether there has been news of the shard since this try was made. */
-  boolean isOvertaken() {
-    return !Objects.equals(route, request.route);
+  /** Whether the request still waits on this try, rather than on a later one or on nothing. */
+  boolean counts() {
+    return request.state.reliesOn(this);
   }
 
-  /** Whether the request still waits on this try, rather than on a later one or on nothing. */
-  @SuppressWarnings("ReferenceEquality")
-  boolean counts() {
-    return request.attempt == this;
+  /** Whether it counts, though the map no longer shows its shard as the request knows it. */
+  boolean isOutdated() {
+    RequestState state = request.state;
+    return state.reliesOn(this) && Objects.requireNonNull(state.route()).isReplaced();
   }
 }

@@ -36,6 +36,11 @@ final class AttemptQueue {
     return bytes;
   }
 
+  void addAllTo(List<Attempt> attempts) {
+    attempts.addAll(late);
+    attempts.addAll(inOrder);
+  }
+
   int size() {
     return inOrder.size() + late.size();
   }

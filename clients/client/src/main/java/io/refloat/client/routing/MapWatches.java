@@ -85,6 +85,17 @@ final class MapWatches {
     }
   }
 
+  /** For when the session's calls or their answers may have been lost. */
+  void startOver() {
+    Session old;
+    synchronized (this) {
+      old = session;
+    }
+    if (old != null) {
+      start(old.end());
+    }
+  }
+
   private synchronized Optional<Session> stalledSession() {
     return Optional.ofNullable(session)
         .filter(it -> environment.nanos() - it.calledNanos > LOST_AFTER.toNanos());
@@ -250,7 +261,7 @@ final class MapWatches {
       }
     }
 
-    /** An older coordinator knows no sessions, and a full one has no room. Lone calls tell more. */
+    /** A full coordinator has no room for a session. Lone calls tell more. */
     private void turnedDown() {
       synchronized (MapWatches.this) {
         sessionsFromNanos = environment.nanos() + WITHOUT_SESSIONS.toNanos();

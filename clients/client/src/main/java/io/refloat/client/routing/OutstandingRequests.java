@@ -3,15 +3,20 @@ package io.refloat.client.routing;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.Address;
 import java.time.Duration;
-import java.util.Comparator;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.NavigableSet;
-import java.util.Objects;
-import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The requests that have not ended, in order of arrival, and the names that they go by. */
+/**
+ * Every request whose caller has not been told its end, in order of arrival, and the names that
+ * they go by. Everything else about a request can be made again from this list.
+ *
+ * <p>The list runs through the requests themselves. So a change of it neither allocates nor calls
+ * anything, and no full heap or stack can leave one half made. For any thread.
+ */
 final class OutstandingRequests {
   /**
    * Half of what any shard accepts. A hostile caller can push one shard's horizon to that limit,
@@ -19,101 +24,158 @@ final class OutstandingRequests {
    */
   private static final long HIGHEST_SHARED_HORIZON = 1L << 61;
 
-  private static final Comparator<Request> BY_TIMEOUT =
-      Comparator.<Request, Long>comparing(it -> it.beganNanos, (a, b) -> Long.signum(a - b))
-          .thenComparingLong(it -> it.number);
-
   private final long clientId;
   private final Environment environment;
-  private final RequestList requests = new RequestList();
+  private final long maxBytes;
 
-  /** The scans among them, whose timeouts need not begin in that order. */
-  private final NavigableSet<Request> scans = new TreeSet<>(BY_TIMEOUT);
+  /** Stamps start at the wall clock, follow the monotonic one, and jump over horizons. */
+  private final AtomicLong stampOffset;
 
-  private int count;
+  // Guarded by this.
+  private @Nullable Request first;
+  private @Nullable Request last;
+  private @Nullable Request firstUnanswered;
+  private int unanswered;
   private int awaited;
   private long bytes;
   private long nextNumber = 1;
+  private long timesEmpty;
+  private boolean isClosed;
 
-  /** Stamps start at the wall clock, follow the monotonic one, and jump over horizons. */
-  private long stampOffset;
+  /**
+   * The unanswered requests at one moment.
+   *
+   * @param finishedBelow the lowest number that may still be sent
+   * @param timesEmpty how often the client has had all its answers
+   */
+  record Tally(int unanswered, int awaited, long finishedBelow, long timesEmpty) {
+    /** Those that are awaited count as one, since no wait would bring more from their callers. */
+    int countToPaceBy() {
+      return unanswered - awaited + Math.min(awaited, 1);
+    }
+  }
 
-  OutstandingRequests(Environment environment) {
+  OutstandingRequests(Environment environment, long maxBytes) {
     this.environment = environment;
+    this.maxBytes = maxBytes;
     this.clientId = environment.secureRandom().nextLong();
-    this.stampOffset = Math.max(environment.wallMicros() / 1_000, 1) - millis(environment.nanos());
+    long wallMillis = Math.max(environment.wallMicros() / 1_000, 1);
+    this.stampOffset = new AtomicLong(wallMillis - millis(environment.nanos()));
   }
 
   long clientId() {
     return clientId;
   }
 
-  void add(Request request, long nowNanos) {
-    request.number = nextNumber++;
-    request.admittedNanos = nowNanos;
-    request.stamp = millis(nowNanos) + stampOffset;
-    request.placeInOutstanding = requests.add(request);
-    if (request.kind == RequestKind.SCAN) {
-      scans.add(request);
-    } else {
-      request.beganNanos = nowNanos;
+  /** Numbers and lists each that there is memory for, unless the client is closed. */
+  void add(List<Request> requests, long nowNanos) {
+    RequestState state = RequestState.first(millis(nowNanos) + stampOffset.get());
+    synchronized (this) {
+      for (Request request : requests) {
+        if (!isClosed && bytes + request.bytes <= maxBytes) {
+          request.number = nextNumber++;
+          request.admittedNanos = nowNanos;
+          request.state = state;
+          request.isListed = true;
+          request.isCounted = true;
+          request.before = last;
+          if (last == null) {
+            first = request;
+          } else {
+            last.after = request;
+          }
+          last = request;
+          firstUnanswered = firstUnanswered == null ? request : firstUnanswered;
+          unanswered++;
+          awaited += request.awaited ? 1 : 0;
+          bytes += request.bytes;
+        }
+      }
     }
-    count++;
-    awaited += request.awaited ? 1 : 0;
-    bytes += request.bytes;
   }
 
-  void remove(Request request) {
-    Objects.requireNonNull(request.placeInOutstanding).leave();
-    if (request.kind == RequestKind.SCAN) {
-      scans.remove(request);
+  /** They will not be sent again. Does nothing the second time. */
+  synchronized void release(List<Request> requests) {
+    for (Request request : requests) {
+      if (request.isCounted) {
+        request.isCounted = false;
+        timesEmpty += --unanswered == 0 ? 1 : 0;
+        awaited -= request.awaited ? 1 : 0;
+        bytes -= request.bytes;
+        while (firstUnanswered != null && !firstUnanswered.isCounted) {
+          firstUnanswered = firstUnanswered.after;
+        }
+      }
     }
-    count--;
-    awaited -= request.awaited ? 1 : 0;
-    bytes -= request.bytes;
   }
 
-  @Nullable Request oldest() {
-    return requests.first();
+  /** They have been released, and their callers told. Does nothing the second time. */
+  synchronized void unlist(List<Request> requests) {
+    for (Request request : requests) {
+      if (request.isListed) {
+        request.isListed = false;
+        if (request.before == null) {
+          first = request.after;
+        } else {
+          request.before.after = request.after;
+        }
+        if (request.after == null) {
+          last = request.before;
+        } else {
+          request.after.before = request.before;
+        }
+        request.before = null;
+        request.after = null;
+      }
+    }
   }
 
-  /** The one whose time will be up first. */
-  @Nullable Request firstDue() {
-    Request oldest = oldest();
-    return oldest != null && !scans.isEmpty() && BY_TIMEOUT.compare(scans.first(), oldest) < 0
-        ? scans.first()
-        : oldest;
+  synchronized void close() {
+    isClosed = true;
   }
 
-  /** Those that are awaited count as one, since no wait would bring more from their callers. */
-  int countToPaceBy() {
-    return count - awaited + Math.min(awaited, 1);
+  synchronized boolean isClosed() {
+    return isClosed;
   }
 
-  long bytes() {
-    return bytes;
+  synchronized @Nullable Request oldest() {
+    return first;
   }
 
-  long nextNumber() {
+  List<Request> all() {
+    return oldest(Integer.MAX_VALUE, request -> true);
+  }
+
+  /** Up to the first that is not {@code wanted}. */
+  synchronized List<Request> oldest(int most, Predicate<Request> wanted) {
+    var found = new ArrayList<Request>();
+    for (Request it = first; it != null && found.size() < most && wanted.test(it); it = it.after) {
+      found.add(it);
+    }
+    return found;
+  }
+
+  synchronized long nextNumber() {
     return nextNumber;
   }
 
-  RequestKind.Batch batchFor(Address server, List<Attempt> attempts, Duration timeout) {
+  synchronized Tally tally() {
+    long finishedBelow = firstUnanswered == null ? nextNumber : firstUnanswered.number;
+    return new Tally(unanswered, awaited, finishedBelow, timesEmpty);
+  }
+
+  RequestKind.Batch batchFor(
+      Address server, List<Attempt> attempts, Tally tally, Duration timeout) {
     return new RequestKind.Batch(
         server,
         clientId,
         environment.machine(),
         environment.wallMicros(),
-        finishedBelow(),
-        count,
+        tally.finishedBelow,
+        tally.unanswered,
         environment.nanos(),
         timeout,
         attempts);
-  }
-
-  private long finishedBelow() {
-    Request oldest = oldest();
-    return oldest == null ? nextNumber : oldest.number;
   }
 
   /** A stamp above {@code horizon}, as all later ones will be, unless no clock could explain it. */
@@ -122,8 +184,7 @@ final class OutstandingRequests {
       return horizon + 1;
     }
     long now = millis(environment.nanos());
-    stampOffset = Math.max(stampOffset, horizon + 1 - now);
-    return now + stampOffset;
+    return now + stampOffset.accumulateAndGet(horizon + 1 - now, Math::max);
   }
 
   private static long millis(long nanos) {

@@ -50,10 +50,7 @@ public final class Receipts {
    */
   private static final long KEPT_NANOS = Duration.ofHours(1).toNanos();
 
-  private static final Set<Status.Code> OF_AN_OLDER_BUILD =
-      Set.of(Status.Code.UNIMPLEMENTED, Status.Code.PERMISSION_DENIED);
-
-  /** Of each kind. A coordinator of version 8 takes no call of over 16 KB. */
+  /** Of each kind, which keeps a call under 16 KB. */
   private static final int RECEIPTS_PER_CALL = 256;
 
   private static final long UNKNOWN = -1;
@@ -313,12 +310,6 @@ public final class Receipts {
                 take(reply.getLogEnds());
                 return reply;
               }
-              if (OF_AN_OLDER_BUILD.contains(Status.fromThrowable(failure).getCode())) {
-                forgetOperations();
-                if (request.getSeenEndsCount() == 0) {
-                  return CheckReceiptsReply.getDefaultInstance();
-                }
-              }
               // Its cause must not pass for that of the call to a server.
               throw Status.DEADLINE_EXCEEDED.asRuntimeException();
             });
@@ -350,9 +341,5 @@ public final class Receipts {
     }
     operationLost = reply.getLostOperationsCount() > 0;
     confirmedUnder = asked;
-  }
-
-  private synchronized void forgetOperations() {
-    operations.clear();
   }
 }

@@ -15,8 +15,14 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** One write, get or page of a scan, from when it is admitted until it is answered or given up. */
+/**
+ * One write, get or page of a scan, from when it is admitted until its caller has been told its
+ * end. What becomes of it is all in its {@link #state}. The other fields that change are its places
+ * in other classes' lists.
+ */
 final class Request {
+  private static final RequestState UNADMITTED = RequestState.first(0);
+
   final RequestKind kind;
   final String table;
   final @Nullable TablePin pin;
@@ -24,14 +30,14 @@ final class Request {
   final Message body;
   final int bytes;
   final SendQueue.Key laneKey;
-  final CompletableFuture<Message> result = new CompletableFuture<>();
+  final Promise<Message> result = new Promise<>();
 
+  /** Changed only by a {@link Turn}, under this request's lock. */
+  volatile RequestState state = UNADMITTED;
+
+  // Set before any other thread sees it.
   long number;
-  long stamp;
   long admittedNanos;
-
-  /** When its timeout began: at its admission, or for a scan with the read that it is part of. */
-  long beganNanos;
 
   /** Its caller sends no more until it has the answer. */
   boolean awaited;
@@ -39,43 +45,23 @@ final class Request {
   /** Asked as each copy leaves. */
   RemoteCaller caller = RemoteCaller.PRESENT;
 
-  boolean ended;
-  boolean abandoned;
+  private long scanBeganNanos;
 
-  /** What the map showed just before it was admitted. */
-  @Nullable ShardRoute foreseen;
+  // Guarded by OutstandingRequests.
+  @Nullable Request before;
+  @Nullable Request after;
+  boolean isListed;
+  boolean isCounted;
 
-  /** Where it is listed, to be sent on when that shard changes. Null while the map is unknown. */
-  @Nullable ShardRoute route;
+  // Guarded by this.
+  @Nullable ShardMap waitsForMap;
+  boolean waitsAtRoute;
 
-  /** Where it was listed at its latest attempt. */
+  /** For {@link OverloadGuess}: the shard of its latest attempt. */
   @Nullable ShardRoute triedOn;
 
-  RequestList.@Nullable Place placeInRoute;
-  RequestList.@Nullable Place placeInOutstanding;
-
-  /** The attempt that counts. Earlier ones may still succeed, but their refusals are ignored. */
-  @Nullable Attempt attempt;
-
-  /** Attempts that were sent, and have been neither answered nor lost. */
-  int inFlight;
-
-  /** Attempts that were sent and are not known to have changed nothing. */
-  int inDoubt;
-
-  /** Since its shard last changed. */
-  int failures;
-
-  /** How many of its tries showed a clock that was far behind the cluster's time. */
-  int timesBehind;
-
-  /** How often a server has refused it for its time on the way. */
-  int timesHeldUp;
-
-  /** When its last copy with a bound on that time was made. */
+  /** When its last copy with a bound on its time on the way was made. */
   volatile long copiedNanos;
-
-  String lastTrouble = "no server answered";
 
   Request(RequestKind kind, String table, @Nullable TablePin pin, ByteString row, Message body) {
     this.pin = pin;
@@ -90,10 +76,7 @@ final class Request {
 
   static Request scan(String table, @Nullable TablePin pin, ScanRequest scan, long beganNanos) {
     var request = new Request(RequestKind.SCAN, table, pin, ScanKeys.firstOf(scan), scan);
-    request.beganNanos = beganNanos;
-    if (scan.hasAfter()) {
-      request.lastTrouble = "only a part of a large row has come";
-    }
+    request.scanBeganNanos = beganNanos;
     return request;
   }
 
@@ -140,11 +123,31 @@ final class Request {
     return reads;
   }
 
-  boolean isBackingOffAfter(int failure) {
-    return !ended && attempt == null && failures == failure;
+  boolean wasAdmitted() {
+    return number != 0;
   }
 
-  boolean mayHaveApplied() {
-    return kind == RequestKind.WRITE && inDoubt > 0;
+  /** When its timeout began: at its admission, or for a scan with the read that it is part of. */
+  long beganNanos() {
+    return kind == RequestKind.SCAN ? scanBeganNanos : admittedNanos;
+  }
+
+  /** Why it has no answer yet. */
+  String trouble() {
+    String last = state.troubles().last();
+    if (last != null) {
+      return last;
+    }
+    return body instanceof ScanRequest scan && scan.hasAfter()
+        ? "only a part of a large row has come"
+        : "no server answered";
+  }
+
+  /** Called under its lock. */
+  void stopWaitingForMap() {
+    if (waitsForMap != null) {
+      waitsForMap.unlist(this);
+      waitsForMap = null;
+    }
   }
 }

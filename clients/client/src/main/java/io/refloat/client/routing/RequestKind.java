@@ -81,7 +81,7 @@ enum RequestKind {
     Duration longestCall() {
       long nanos = CALL_TIMEOUT.toNanos();
       for (Attempt attempt : attempts) {
-        nanos = Math.max(nanos, timeout.toNanos() - (nowNanos - attempt.request.beganNanos));
+        nanos = Math.max(nanos, timeout.toNanos() - (nowNanos - attempt.request.beganNanos()));
       }
       return Duration.ofNanos(Math.min(nanos, LONGEST_TRANSFER.toNanos()));
     }
@@ -97,7 +97,7 @@ enum RequestKind {
       if (attempt.request.body instanceof Change change && change.getTimeoutMillis() > 0) {
         nanos = Math.min(nanos, TimeUnit.MILLISECONDS.toNanos(change.getTimeoutMillis()));
       }
-      long left = TimeUnit.NANOSECONDS.toMillis(nanos - (nowNanos - attempt.request.beganNanos));
+      long left = TimeUnit.NANOSECONDS.toMillis(nanos - (nowNanos - attempt.request.beganNanos()));
       return (int) Math.min(Math.max(left, 1), Integer.MAX_VALUE);
     }
   }
@@ -182,7 +182,7 @@ enum RequestKind {
       Change.Builder change =
           ((Change) attempt.request.body)
               .toBuilder()
-                  .setShardId(attempt.shardId)
+                  .setShardId(attempt.route.shardId)
                   .setNumber(attempt.request.number)
                   .setStamp(attempt.stamp)
                   .setTimeoutMillis(batch.timeoutMillis(attempt));
@@ -207,8 +207,8 @@ enum RequestKind {
     long bytes = 0;
     for (Attempt attempt : batch.attempts()) {
       Request request = attempt.request;
-      refusals = Math.max(refusals, attempt.timesHeldUp);
-      if (attempt.timesHeldUp > 0 && request.copiedNanos != 0) {
+      refusals = Math.max(refusals, attempt.troubles.timesHeldUp());
+      if (attempt.troubles.timesHeldUp() > 0 && request.copiedNanos != 0) {
         tookNanos = Math.max(tookNanos, batch.nowNanos() - request.copiedNanos);
       }
       request.copiedNanos = batch.nowNanos();
@@ -244,7 +244,7 @@ enum RequestKind {
       Get.Builder get =
           ((Get) attempt.request.body)
               .toBuilder()
-                  .setShardId(attempt.shardId)
+                  .setShardId(attempt.route.shardId)
                   .setTimeoutMillis(batch.timeoutMillis(attempt));
       attempt.putFamilies(get::setFamilySet, get::setDroppedFamilies);
       request.addGets(get);
@@ -257,7 +257,7 @@ enum RequestKind {
     ScanRequest.Builder scan =
         ((ScanRequest) only.request.body)
             .toBuilder()
-                .setShardId(only.shardId)
+                .setShardId(only.route.shardId)
                 .setAcceptsPackedRows(true)
                 .setAcceptsEmptyPieces(true)
                 .setAcceptsParts(true)

@@ -1,6 +1,6 @@
 package io.refloat.client.routing;
 
-import java.util.ArrayList;
+import io.refloat.client.routing.ShardMap.Displaced;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -28,9 +28,9 @@ final class RouteIndex {
     }
 
     /** A hint of an heir may have come before older news, which must not undo it. */
-    void update(ShardRoute next, List<Request> displaced) {
+    void update(ShardRoute next, Displaced displaced) {
       if (next.epoch >= route.epoch) {
-        displaced.addAll(route.replace());
+        route.replace(displaced);
         route = next;
       }
     }
@@ -49,9 +49,8 @@ final class RouteIndex {
     return byId.get(shardId);
   }
 
-  /** Each replaces those that it overlaps. Returns the requests that relied on them. */
-  List<Request> put(List<ShardRoute> routes) {
-    var displaced = new ArrayList<Request>();
+  /** Each replaces those that it overlaps. */
+  void put(List<ShardRoute> routes, Displaced displaced) {
     for (ShardRoute route : routes) {
       Slot same = byId.get(route.shardId);
       if (same != null
@@ -65,7 +64,7 @@ final class RouteIndex {
               ? byStart.tailMap(route.start)
               : byStart.subMap(route.start, route.end);
       for (Slot old : overlapped.values()) {
-        displaced.addAll(old.route.replace());
+        old.route.replace(displaced);
         byId.remove(old.route.shardId);
         byStart.remove(old.route.start);
       }
@@ -73,11 +72,10 @@ final class RouteIndex {
       byStart.put(route.start, slot);
       byId.put(route.shardId, slot);
     }
-    return displaced;
   }
 
-  /** Notes that no route counts any more, and adds the requests that relied on one. */
-  void abandon(List<Request> displaced) {
-    byStart.values().forEach(slot -> displaced.addAll(slot.route.replace()));
+  /** Notes that no route counts any more. */
+  void abandon(Displaced displaced) {
+    byStart.values().forEach(slot -> slot.route.replace(displaced));
   }
 }

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +63,7 @@ record RoutedTransport(
   @Override
   public List<CompletableFuture<Outcome>> write(String table, List<Change> changes) {
     List<Request> requests = Request.writes(table, pin, changes);
-    router.submit(table, marked(requests));
+    router.submit(marked(requests));
     return Request.outcomesOf(requests);
   }
 
@@ -71,7 +72,7 @@ record RoutedTransport(
       String table, List<Change> changes, CompletableFuture<?> abandoned, RemoteCaller caller) {
     List<Request> requests = Request.writes(table, pin, changes);
     requests.forEach(request -> request.caller = caller);
-    router.submit(table, marked(requests), abandoned);
+    router.submit(marked(requests), abandoned);
     return Request.outcomesOf(requests);
   }
 
@@ -89,7 +90,7 @@ record RoutedTransport(
   public List<CompletableFuture<Got>> getAll(String table, List<Get> gets) {
     var requests = new ArrayList<Request>(gets.size());
     gets.forEach(get -> requests.add(new Request(RequestKind.GET, table, pin, get.getRow(), get)));
-    router.submit(table, marked(requests));
+    router.submit(marked(requests));
     return requests.stream().map(Request::<Got>answer).toList();
   }
 
@@ -105,13 +106,13 @@ record RoutedTransport(
   }
 
   @Override
-  public <T> T await(CompletableFuture<T> answer)
+  public <T> T await(Future<T> answer)
       throws InterruptedException, ExecutionException, TimeoutException {
     return environment.awaitUnlessLost(answer, router.timeout);
   }
 
   private CompletableFuture<ScanReply> submit(Request request) {
-    router.submit(request.table, marked(List.of(request)));
+    router.submit(marked(List.of(request)));
     return request.answer();
   }
 

@@ -1,45 +1,42 @@
 package io.refloat.client.routing;
 
+import io.refloat.client.routing.RequestEvent.GivenUp;
+import io.refloat.client.routing.RequestEvent.Plain;
 import io.refloat.client.routing.RequestFailure.Reason;
 import io.refloat.environment.Environment;
-import io.refloat.environment.Reminder;
 import io.refloat.protocol.ActiveCoordinator;
-import io.refloat.protocol.Address;
+import io.refloat.protocol.Limits;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.RowTransport;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.slf4j.LoggerFactory;
 
 /**
  * Sends each request until it is answered or its time is up. It follows each table's map as it
  * changes, and the moment a shard has a new owner sends there what was in flight to the old one.
- *
- * <p>Every event happens in a turn of its {@link CombiningLock}.
+ * This class holds the parts that do so, and is the way in.
  */
 public final class Router implements AutoCloseable {
-  private static final Duration TICK = Duration.ofMillis(5);
+  /** Waits end on multiples of this, so that those of many requests take one wake. */
+  static final Duration TICK = Duration.ofMillis(5);
 
-  private final ActiveCoordinator coordinator;
-  private final RetryQueue retries;
-  private final RequestEnds ends;
-  private final RequestRouting routing;
+  private static final String CLOSED = "the client was closed";
+
+  final Environment environment;
+  final Duration timeout;
+  final long maxOutstandingBytes;
+  final OutstandingRequests outstanding;
+  final ShardMaps maps;
+  final ServerQueues queues;
+  final ServerCalls calls;
+  final OverloadGuess overload;
+  final Watchdog watchdog;
+
   private final ClockComparisons clocks;
   private final Receipts receipts;
-  private final Dispatcher dispatcher;
-  private final DirectReads directReads;
-  private final Environment environment;
-  final Duration timeout;
-  private final long windowNanos;
-  final long maxOutstandingBytes;
-
-  private final OutstandingRequests outstanding;
-  private final Map<String, ShardMap> maps = new ConcurrentHashMap<>();
-  private final ServerBatchers links = new ServerBatchers();
-  private final CombiningLock turns = new CombiningLock(this::endTurn);
-  private final Reminder ticks;
 
   public Router(
       ActiveCoordinator coordinator,
@@ -47,33 +44,17 @@ public final class Router implements AutoCloseable {
       Environment environment,
       Duration timeout,
       long maxOutstandingBytes) {
-    this.coordinator = coordinator;
-    this.outstanding = new OutstandingRequests(environment);
-    this.clocks = new ClockComparisons(coordinator, network, environment, outstanding.clientId());
-    this.receipts = new Receipts(coordinator, environment);
-    var watches = new MapWatches(coordinator, environment, clocks, receipts);
-    this.windowNanos = timeout.toNanos() / OverloadDetector.WINDOWS_PER_TIMEOUT;
-    this.retries = new RetryQueue(environment);
-    this.ends = new RequestEnds(outstanding, maps, retries, turns, TICK);
-    this.routing =
-        new RequestRouting(
-            outstanding,
-            maps,
-            watches,
-            links,
-            receipts,
-            ends,
-            turns,
-            environment,
-            windowNanos,
-            maxOutstandingBytes);
-    var results = new AttemptResults(outstanding, routing, retries, ends, turns, environment);
-    this.dispatcher = new Dispatcher(network, environment, turns, links, clocks, receipts, results);
-    this.directReads = new DirectReads(new DirectBooks(), environment, TICK);
-    this.ticks = new Reminder(environment, TICK);
     this.environment = environment;
     this.timeout = timeout;
     this.maxOutstandingBytes = maxOutstandingBytes;
+    outstanding = new OutstandingRequests(environment, maxOutstandingBytes);
+    clocks = new ClockComparisons(coordinator, network, environment, outstanding.clientId());
+    receipts = new Receipts(coordinator, environment);
+    calls = new ServerCalls(network, environment, clocks, receipts);
+    maps = new ShardMaps(this, new MapWatches(coordinator, environment, clocks, receipts));
+    queues = new ServerQueues(this, network);
+    overload = new OverloadGuess(timeout, maps);
+    watchdog = new Watchdog(this, coordinator);
   }
 
   public Receipts receipts() {
@@ -81,7 +62,7 @@ public final class Router implements AutoCloseable {
   }
 
   public RowTransport transport() {
-    return new RoutedTransport(this, environment, routing.families, null, false);
+    return new RoutedTransport(this, environment, maps.families, null, false);
   }
 
   /** See {@code RefloatClient.showCallersClock}. */
@@ -91,122 +72,98 @@ public final class Router implements AutoCloseable {
 
   @Override
   public void close() {
-    turns.take(
-        () -> {
-          directReads.close();
-          clocks.close();
-          receipts.close();
-          ends.close();
-        });
+    outstanding.close();
+    clocks.close();
+    receipts.close();
+    var closed = new GivenUp(Reason.CLOSED, CLOSED);
+    inCallersTurn(turn -> outstanding.all().forEach(request -> turn.apply(request, closed)));
+    watchdog.close();
   }
 
   /** Sends the requests no more once {@code abandoned} is complete. */
-  void submit(String table, List<Request> requests, CompletableFuture<?> abandoned) {
+  void submit(List<Request> requests, CompletableFuture<?> abandoned) {
     if (abandoned.isDone()) {
-      var unsent = new RequestFailure(Reason.CLOSED, RequestEnds.ABANDONED, false, null);
-      requests.forEach(each -> each.result.completeExceptionally(unsent));
+      var unsent = new RequestFailure(Reason.CLOSED, RequestMachine.ABANDONED, false, null);
+      requests.forEach(each -> each.result.settle(null, unsent));
     } else {
-      submit(table, requests);
-      Request.unlessEnded(
-          requests, abandoned, () -> turns.take(() -> requests.forEach(ends::abandon)));
+      submit(requests);
+      Request.unlessEnded(requests, abandoned, () -> inTurn(turn -> abandon(requests, turn)));
     }
   }
 
-  /** Searching a large map is most of what admitting costs, so it is done before the turn. */
-  void submit(String table, List<Request> requests) {
-    ShardMap map = maps.get(table);
-    long bytes = 0;
-    for (Request request : requests) {
-      request.foreseen = map == null ? null : map.foresee(request.row);
-      bytes += request.bytes;
-    }
-    if (requests.size() == 1 && directReads.trySend(requests.get(0))) {
+  /** The caller's thread takes its own requests as far as their servers' queues, and no others. */
+  void submit(List<Request> requests) {
+    if (requests.isEmpty()) {
       return;
     }
-    turns.takeOrLeave(
-        bytes,
-        () -> {
-          long now = environment.nanos();
-          requests.forEach(request -> routing.admit(request, now));
+    long now = environment.nanos();
+    inCallersTurn(
+        turn -> {
+          // Also before, so that it runs even if an error ends this thread's work half way.
+          watchdog.watch(now);
+          outstanding.add(requests, now);
+          watchdog.watch(now);
+          requests.forEach(request -> begin(request, now, turn));
         });
   }
 
-  private void endTurn() {
-    for (ServerBatcher.Call call :
-        links.takeCalls(environment.nanos(), outstanding.countToPaceBy())) {
-      call.attempts().forEach(attempt -> attempt.request.inDoubt++);
-      dispatcher.send(call, outstanding.batchFor(call.link().server, call.attempts(), timeout));
-    }
-    if (outstanding.oldest() != null) {
-      ticks.set(() -> turns.take(this::tick));
+  private void begin(Request request, long now, Turn turn) {
+    if (request.bytes > Limits.MAX_REQUEST_BYTES) {
+      String why = "a request has at most " + Limits.MAX_REQUEST_BYTES + " bytes";
+      turn.apply(request, new GivenUp(Reason.INVALID, why));
+    } else if (request.wasAdmitted()) {
+      turn.apply(request, Plain.ROUTE);
+      watchdog.watchIfBegunEarlier(request);
+    } else if (outstanding.isClosed()) {
+      turn.apply(request, new GivenUp(Reason.CLOSED, CLOSED));
+    } else {
+      Request oldest = outstanding.oldest();
+      long backlog = oldest == null ? 0 : now - oldest.admittedNanos;
+      turn.apply(request, shed("too many requests are waiting for an answer", backlog));
     }
   }
 
-  private void tick() {
-    long now = environment.nanos();
-    Request first;
-    while ((first = outstanding.firstDue()) != null
-        && now - first.beganNanos >= timeout.toNanos()) {
-      routing.loadOf(first).timedOut();
-      routing.keepFollowing(first.table);
-      ends.giveUp(
-          first,
-          Reason.TIMED_OUT,
-          "no answer within %d ms: %s"
-              .formatted(timeout.toMillis(), coordinator.doubt().orElse(first.lastTrouble)));
+  private void abandon(List<Request> requests, Turn turn) {
+    for (Request request : requests) {
+      Attempt attempt = request.state.attempt();
+      turn.apply(request, Plain.ABANDON);
+      if (attempt != null) {
+        queues.abandoned(attempt);
+      }
     }
-    retries.takeDue(now, routing::route);
-    links.tick(now);
   }
 
-  private final class DirectBooks implements DirectReads.Books {
-    @Override
-    public void inTurn(Runnable event) {
-      turns.take(event);
-    }
+  /** Refuses a request that has not been sent, and says how long the backlog before it is. */
+  static GivenUp shed(String why, long backlogNanos) {
+    Duration hint = Duration.ofNanos(Math.max(backlogNanos, TICK.toNanos()));
+    return new GivenUp(Reason.OVERLOADED, why, hint);
+  }
 
-    @Override
-    public CompletableFuture<RequestKind.Reply> send(Address server, List<Attempt> attempts) {
-      return dispatcher.sendUnlisted(
-          new RequestKind.Batch(server, 0, 0, 0, 0, 0, environment.nanos(), timeout, attempts));
+  /** For a thread that has nobody to tell of a full heap or stack. The watchdog makes up for it. */
+  void inTurn(Consumer<Turn> work) {
+    try {
+      inCallersTurn(work);
+    } catch (VirtualMachineError e) {
+      LoggerFactory.getLogger(Router.class).warn("The client will send its requests again", e);
     }
+  }
 
-    @Override
-    public void admit(Request request) {
-      routing.admit(request, environment.nanos());
+  /** For work whose caller must hear of an error. */
+  void inCallersTurn(Consumer<Turn> work) {
+    try {
+      var turn = new Turn(this);
+      work.accept(turn);
+      turn.finish();
+    } catch (RuntimeException | Error e) {
+      // A plain write, since there may be no stack left for a call.
+      watchdog.mustStartOver = true;
+      throw e;
     }
+  }
 
-    @Override
-    public void adopt(
-        Address server, List<Attempt> attempts, CompletableFuture<RequestKind.Reply> reply) {
-      long now = environment.nanos();
-      dispatcher.adopt(links.adopt(server, attempts, now), reply);
-      for (Attempt attempt : attempts) {
-        Request request = attempt.request;
-        outstanding.add(request, now);
-        attempt.route().add(request);
-        request.attempt = attempt;
-        request.inDoubt++;
-        if (ends.isClosed()) {
-          ends.giveUp(request, Reason.CLOSED, "the client was closed");
-        } else if (attempt.route().isReplaced()) {
-          routing.route(request);
-        }
-      }
-    }
-
-    @Override
-    public void countAnswered(SendQueue.Key lane, int requests) {
-      ShardMap map = maps.get(lane.table());
-      if (map != null) {
-        map.loadOf(lane).borne(requests, environment.nanos(), windowNanos);
-      }
-    }
-
-    @Override
-    public boolean isHeldUp(Address server, SendQueue.Key lane) {
-      long now = environment.nanos();
-      return links.isHeldUp(server, lane, now - TICK.toNanos(), now);
-    }
+  /** From now until the first tick that is at least so far away. */
+  Duration untilTickAfter(long nanos) {
+    long then = environment.nanos() + nanos;
+    return Duration.ofNanos(nanos + Math.floorMod(-then, TICK.toNanos()));
   }
 }

@@ -1,12 +1,13 @@
 package io.refloat.client.routing;
 
 import io.refloat.protocol.LingerPolicy;
-import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Like attempts on their way to one server, and those that it has not answered yet. The server says
- * how much it may have, and the rest waits here, in order.
+ * how much it may have, and the rest waits here, in order. Its {@link ServerBatcher} says when.
  */
 final class SendQueue {
   /**
@@ -18,17 +19,11 @@ final class SendQueue {
 
   static final int FULL_BATCH_BYTES = 2 << 20;
 
-  private static final int USUAL_CALLS = 2;
-  private static final int CALLS_OF_AWAITED_BATCHES = 16;
-
-  /**
-   * Small batches gather while calls are out, but each call holds them up only this long. It adds
-   * up, or a server that is slow from too many calls would be sent ever more.
-   */
-  private static final long PATIENCE_NANOS = Duration.ofMillis(10).toNanos();
-
   final Key key;
+
+  // For OverloadGuess.
   final OverloadDetector estimate = new OverloadDetector();
+  @Nullable PeakThroughput load;
 
   /** Oldest first, so that a request that was refused does not lose its place. */
   private final AttemptQueue queue = new AttemptQueue();
@@ -76,51 +71,51 @@ final class SendQueue {
     return queue.size() + unanswered;
   }
 
-  /** Whether anything is queued, and the server and the calls in flight leave room for it. */
-  boolean maySend(long nowNanos) {
+  /** Drops the attempts at its head on which nobody relies any more. */
+  boolean hasQueued() {
     while (!queue.isEmpty() && !queue.element().counts()) {
       queuedBytes -= queue.remove().request.bytes;
     }
-    heldBack &= nowNanos - heldBackUntilNanos < 0;
-    boolean full = queue.size() >= key.kind().maxBatch || queuedBytes >= FULL_BATCH_BYTES;
-    boolean heldUp = nowNanos - lastSentNanos > PATIENCE_NANOS * (calls - 1);
-    return !queue.isEmpty()
-        && !heldBack
-        && hasRoom()
-        && (calls < USUAL_CALLS
-            || (calls < key.kind().maxCalls && (full || heldUp || isAwaitedBatch())));
+    return !queue.isEmpty();
   }
 
-  /**
-   * Its caller adds nothing until it is answered. See journal/decisions/write-path-third-pass.md.
-   */
-  private boolean isAwaitedBatch() {
-    return key.kind() == RequestKind.WRITE
-        && calls < CALLS_OF_AWAITED_BATCHES
-        && queue.element().request.awaited
-        && isWorthwhile();
+  Attempt oldest() {
+    return queue.element();
+  }
+
+  void addQueuedTo(List<Attempt> attempts) {
+    queue.addAllTo(attempts);
+  }
+
+  /** Whether the server has room for more, and has asked for no pause. */
+  boolean isWanted(long nowNanos) {
+    heldBack &= nowNanos - heldBackUntilNanos < 0;
+    return !heldBack && hasRoom();
   }
 
   boolean isWorthwhile() {
     return LingerPolicy.isWorthwhile(queue.size(), queuedBytes);
   }
 
-  /**
-   * Whether what is queued has gathered or waited enough, here or for its shard to come back. One
-   * that was refused is in no hurry, or the scouts of a recovery would undo the pace.
-   */
-  boolean cannotWait(long nowNanos, LingerPolicy pace) {
-    Request oldest = queue.element().request;
-    return isWorthwhile()
-        || (oldest.failures == 0 && pace.hasPassedSince(oldest.admittedNanos, nowNanos));
+  boolean isFull() {
+    return queue.size() >= key.kind().maxBatch || queuedBytes >= FULL_BATCH_BYTES;
+  }
+
+  int unheardCalls() {
+    return calls;
+  }
+
+  long lastSentNanos() {
+    return lastSentNanos;
   }
 
   /**
-   * Adds to a batch that holds so many bytes, and returns how many it holds then. That counts as a
-   * call until {@link #callHeardOf}. Called only if it {@link #maySend}.
+   * Adds to a call that holds so many bytes, and returns how many it holds then. If it has added
+   * any, the call counts here until {@link #callHeardOf}.
    */
-  long fill(List<Attempt> batch, long batchBytes, long nowNanos) {
-    long bytes = batchBytes;
+  long fill(ServerBatcher.Call call, long callBytes, long nowNanos, Predicate<Attempt> leaves) {
+    List<Attempt> batch = call.attempts();
+    long bytes = callBytes;
     while (!queue.isEmpty()
         && batch.size() < key.kind().maxBatch
         // A server may refuse a call for its size, and a full batch is within what any allows.
@@ -128,34 +123,19 @@ final class SendQueue {
         && hasRoom()) {
       Attempt attempt = queue.remove();
       queuedBytes -= attempt.request.bytes;
-      if (attempt.counts()) {
+      if (leaves.test(attempt)) {
         batch.add(attempt);
         bytes += attempt.request.bytes;
         unanswered++;
         unansweredBytes += attempt.request.bytes;
       }
     }
-    calls++;
-    lastSentNanos = nowNanos;
-    return bytes;
-  }
-
-  /** Counts a call that was made past this queue. */
-  void adopt(List<Attempt> call, long nowNanos) {
-    for (Attempt attempt : call) {
-      attempt.lane = this;
-      unanswered++;
-      unansweredBytes += attempt.request.bytes;
+    if (bytes > callBytes) {
+      call.lanes().add(this);
+      calls++;
+      lastSentNanos = nowNanos;
     }
-    calls++;
-    lastSentNanos = nowNanos;
-  }
-
-  /** Whether the server wants no more, or a request has been queued since that moment. */
-  boolean isHeldUp(long sinceNanos, long nowNanos) {
-    return (heldBack && nowNanos - heldBackUntilNanos < 0)
-        || !hasRoom()
-        || (!queue.isEmpty() && queue.element().request.admittedNanos - sinceNanos <= 0);
+    return bytes;
   }
 
   private boolean hasRoom() {

@@ -9,13 +9,17 @@ import java.util.stream.IntStream;
 /** A call that is on its way, and which of its attempts the parts of its reply have answered. */
 final class SentCall {
   final ServerBatcher.Call call;
-  long sentNanos;
+  final long sentNanos;
+
+  /** When the network will long have said what became of it, unless it has lost that news. */
+  long overdueNanos;
 
   private final BitSet answered = new BitSet();
   private boolean heardOf;
 
-  SentCall(ServerBatcher.Call call) {
+  SentCall(ServerBatcher.Call call, long sentNanos) {
     this.call = call;
+    this.sentNanos = sentNanos;
   }
 
   /** Whether any part has come. If one has, the request has certainly arrived. */

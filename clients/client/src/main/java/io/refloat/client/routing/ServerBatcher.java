@@ -1,17 +1,23 @@
 package io.refloat.client.routing;
 
-import io.refloat.protocol.Address;
 import io.refloat.protocol.LingerPolicy;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The lanes to one server. Its first request leaves at once; those that follow leave together, at
- * the client's {@link LingerPolicy}. So batches grow with the load, and the server wakes once for
- * the writes, gets and scans of a departure.
+ * Decides when the attempts for one server leave, and in which calls. Every rule by which the
+ * client makes a request wait for others is here. It has no clock or thread of its own.
+ *
+ * <p>The first request leaves at once; those that follow leave together, at the client's {@link
+ * LingerPolicy}. So batches grow with the load, and the server wakes once for the writes, gets and
+ * scans of a departure.
  *
  * <p>A server that many clients keep busy appends on a beat, and says when the next is. Writes then
  * leave just in time for it: sooner they would only wait there, and take more calls.
@@ -20,14 +26,26 @@ final class ServerBatcher {
   /** Allows for the router's tick, and for the way to the server. */
   private static final long AHEAD_OF_THE_BEAT_NANOS = Duration.ofMillis(8).toNanos();
 
-  /** After so long without a departure, a link knows nothing that a new one would need. */
+  /** After so long without a departure, it knows nothing that a new one would need. */
   private static final long MEMORY_NANOS = 2 * LingerPolicy.LONGEST_BEAT.toNanos();
 
+  /**
+   * Callers who add nothing for this long are probably waiting for their answers. One server's
+   * queue cannot tell: of hundreds, each often gets nothing for longer even from a busy client.
+   */
+  private static final long LULL_NANOS = Duration.ofMillis(5).toNanos();
+
+  /**
+   * Small batches gather while calls are out, but each call holds them up only this long. It adds
+   * up, or a server that is slow from too many calls would be sent ever more.
+   */
+  private static final long PATIENCE_NANOS = Duration.ofMillis(10).toNanos();
+
+  private static final int USUAL_CALLS = 2;
+  private static final int CALLS_OF_AWAITED_BATCHES = 16;
   private static final int LANES_KEPT = 16;
 
-  final Address server;
-  final CallPacer pacer = new CallPacer();
-
+  private final CallPacer pacer = new CallPacer();
   private final Map<SendQueue.Key, SendQueue> lanes = new LinkedHashMap<>();
   private long lastDepartureNanos;
   private boolean hasSent;
@@ -35,105 +53,80 @@ final class ServerBatcher {
   private long writesDueNanos;
 
   /** One call's worth of attempts, from lanes of one kind. */
-  record Call(ServerBatcher link, RequestKind kind, List<SendQueue> lanes, List<Attempt> attempts) {
-    /** May be called without the router's lock. */
-    long bytes() {
-      return attempts.stream().mapToLong(attempt -> attempt.request.bytes).sum();
+  record Call(
+      ServerBatcher batcher, RequestKind kind, List<SendQueue> lanes, List<Attempt> attempts) {
+    /** A part of its reply has come, or with null the news that none will. */
+    void heard(RequestKind.@Nullable Reply reply, boolean isFirst, long sentNanos, long nowNanos) {
+      if (kind == RequestKind.WRITE) {
+        batcher.nextAppendIn(reply == null ? 0 : reply.nextAppendNanos(), nowNanos);
+      }
+      if (isFirst) {
+        batcher.pacer.heard(sentNanos, nowNanos);
+      }
     }
   }
 
-  ServerBatcher(Address server) {
-    this.server = server;
+  /** For a client with so many requests out, whose last was queued so long ago. */
+  static LingerPolicy paceOf(int outstanding, long quietNanos) {
+    return new LingerPolicy(quietNanos >= LULL_NANOS ? 0 : outstanding);
   }
 
   SendQueue laneFor(Request request) {
     return lanes.computeIfAbsent(request.laneKey, SendQueue::new);
   }
 
-  boolean isHeldUp(SendQueue.Key key, long sinceNanos, long nowNanos) {
-    SendQueue lane = lanes.get(key);
-    return lane != null && lane.isHeldUp(sinceNanos, nowNanos);
+  Collection<SendQueue> lanes() {
+    return lanes.values();
   }
 
   /**
-   * Notes a new request, and returns how long it would wait if the server is overloaded. When that
-   * is for want of processors, a table's lanes all share the longest wait. Otherwise its few scans
-   * would all get in, however many times the usual there were, at the cost of far more puts.
+   * The calls to make now, each of which counts until its lanes have heard of it.
+   *
+   * @param leaves takes an attempt for a call, unless its request no longer relies on it
    */
-  Duration offer(Request request, long nowNanos, long windowNanos) {
-    SendQueue own = laneFor(request);
-    long wait = own.estimate.offer(own.backlog(), nowNanos, windowNanos).toNanos();
-    for (SendQueue lane : lanes.values()) {
-      long ofLane = lane.estimate.waitForProcessorsNanos(lane.backlog(), nowNanos, windowNanos);
-      wait = ofLane > wait && lane.key.table().equals(request.table) ? ofLane : wait;
-    }
-    return Duration.ofNanos(wait);
-  }
-
-  /**
-   * Whether a request should be refused rather than wait so long. Usually it may wait for half of
-   * its timeout. But a queue that stands adds nothing to what gets done, and must be worked off
-   * afterwards. And a server that is just back from an outage is cold, and will soon be faster. So
-   * will one that fails at a {@linkplain PeakThroughput load that has not grown}, unless that
-   * lasts.
-   */
-  boolean isTooLong(
-      Duration wait, String table, boolean loadHasGrown, long nowNanos, long windowNanos) {
-    long timeoutNanos = OverloadDetector.WINDOWS_PER_TIMEOUT * windowNanos;
-    if (wait.toNanos() <= timeoutNanos / 8) {
-      return false;
-    }
-    boolean recovering = false;
-    for (SendQueue lane : lanes.values()) {
-      if (lane.estimate.isLasting(nowNanos, windowNanos) && lane.key.table().equals(table)) {
-        return true;
-      }
-      recovering |= lane.estimate.isRecovering(nowNanos, windowNanos);
-    }
-    return loadHasGrown && wait.toNanos() > (recovering ? timeoutNanos : timeoutNanos / 2);
-  }
-
-  /** The calls to make now, each of which counts until its lanes have heard of it. */
-  List<Call> takeCalls(long nowNanos, LingerPolicy pace) {
+  List<Call> takeCalls(long nowNanos, LingerPolicy pace, Predicate<Attempt> leaves) {
     if (!isDue(nowNanos, pace)) {
       return List.of();
     }
     var calls = new ArrayList<Call>();
     for (SendQueue lane : lanes.values()) {
       while (maySend(lane, nowNanos)) {
-        calls.add(takeCall(lane, nowNanos));
+        Call call = takeCall(lane, nowNanos, leaves);
+        if (!call.attempts.isEmpty()) {
+          calls.add(call);
+        }
       }
     }
     calls.forEach(call -> departed(call, nowNanos));
+    // A client may go through many tables.
+    if (lanes.size() > LANES_KEPT) {
+      lanes.values().removeIf(SendQueue::isIdle);
+    }
     return calls;
   }
 
   /** Lanes with little in them share a call. One with a backlog has its own, and its own turn. */
-  private Call takeCall(SendQueue first, long nowNanos) {
+  private Call takeCall(SendQueue first, long nowNanos, Predicate<Attempt> leaves) {
     RequestKind kind = first.key.kind();
-    var call = new Call(this, kind, new ArrayList<>(List.of(first)), new ArrayList<>());
+    var call = new Call(this, kind, new ArrayList<>(), new ArrayList<>());
     boolean shares = !first.isWorthwhile();
-    long bytes = first.fill(call.attempts(), 0, nowNanos);
+    long bytes = first.fill(call, 0, nowNanos, leaves);
     for (SendQueue other : lanes.values()) {
       if (shares
           && other.key.kind() == kind
-          && call.attempts().size() < kind.maxBatch
+          && call.attempts.size() < kind.maxBatch
           && bytes < SendQueue.FULL_BATCH_BYTES
           && !other.isWorthwhile()
           && !other.equals(first)
-          && other.maySend(nowNanos)) {
-        bytes = other.fill(call.attempts(), bytes, nowNanos);
-        call.lanes().add(other);
+          && hasGathered(other, nowNanos)) {
+        bytes = other.fill(call, bytes, nowNanos, leaves);
       }
     }
-    return call;
-  }
-
-  /** Keeps the lanes few, for a client that goes through many tables. */
-  void forgetIdleLanes() {
-    if (lanes.size() > LANES_KEPT) {
-      lanes.values().removeIf(SendQueue::isIdle);
+    // A server's threads then take turns at each shard for many changes, and not for each.
+    if (kind == RequestKind.WRITE && LingerPolicy.isWorthwhile(call.attempts.size(), 0)) {
+      call.attempts.sort(Comparator.comparingLong(attempt -> attempt.route.shardId));
     }
+    return call;
   }
 
   /** Takes in what the answer to a write said. Zero means that the server keeps no beat. */
@@ -143,19 +136,34 @@ final class ServerBatcher {
         nowNanos + Math.min(nanos, LingerPolicy.LONGEST_BEAT.toNanos()) - AHEAD_OF_THE_BEAT_NANOS;
   }
 
-  /** Whether nothing is queued or in flight. */
-  boolean isIdle() {
-    return lanes.values().stream().allMatch(SendQueue::isIdle);
+  boolean hasQueued() {
+    for (SendQueue lane : lanes.values()) {
+      if (lane.hasQueued()) {
+        return true;
+      }
+    }
+    return false;
   }
 
-  boolean isForgettable(long nowNanos) {
-    return (!hasSent || nowNanos - lastDepartureNanos >= MEMORY_NANOS) && isIdle();
+  /** Whether nothing is queued or in flight. */
+  boolean isIdle() {
+    for (SendQueue lane : lanes.values()) {
+      if (!lane.isIdle()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  boolean hasRested(long nowNanos) {
+    return hasSent && nowNanos - lastDepartureNanos >= MEMORY_NANOS;
   }
 
   private void departed(Call call, long nowNanos) {
     hasSent = true;
     lastDepartureNanos = nowNanos;
-    if (call.kind() == RequestKind.WRITE) {
+    pacer.sent(nowNanos);
+    if (call.kind == RequestKind.WRITE) {
       // Its answer will tell of the next beat, unless it is late.
       writesDueNanos = nowNanos + LingerPolicy.LONGEST_GAP.toNanos();
     }
@@ -167,16 +175,46 @@ final class ServerBatcher {
     for (SendQueue lane : lanes.values()) {
       if (maySend(lane, nowNanos)
           && (spaced || lane.isWorthwhile())
-          && (rested || isOnTheBeat(lane) || lane.cannotWait(nowNanos, pace))) {
+          && (rested || isOnTheBeat(lane) || cannotWait(lane, nowNanos, pace))) {
         return true;
       }
     }
     return false;
   }
 
+  /**
+   * Whether what is queued has gathered or waited enough, here or for its shard to come back. One
+   * that was refused is in no hurry, or the scouts of a recovery would undo the pace.
+   */
+  private static boolean cannotWait(SendQueue lane, long nowNanos, LingerPolicy pace) {
+    Attempt oldest = lane.oldest();
+    return lane.isWorthwhile()
+        || (oldest.troubles.pauses() == 0
+            && pace.hasPassedSince(oldest.request.admittedNanos, nowNanos));
+  }
+
   private boolean maySend(SendQueue lane, long nowNanos) {
     boolean early = isOnTheBeat(lane) && nowNanos - writesDueNanos < 0 && !lane.isWorthwhile();
-    return !early && lane.maySend(nowNanos);
+    return !early && hasGathered(lane, nowNanos);
+  }
+
+  /** Whether the server wants what is queued, and the calls in flight leave room for one more. */
+  private static boolean hasGathered(SendQueue lane, long nowNanos) {
+    if (!lane.hasQueued() || !lane.isWanted(nowNanos)) {
+      return false;
+    }
+    int calls = lane.unheardCalls();
+    boolean heldUp = nowNanos - lane.lastSentNanos() > PATIENCE_NANOS * (calls - 1);
+    return calls < USUAL_CALLS
+        || (calls < lane.key.kind().maxCalls && (lane.isFull() || heldUp || isAwaitedBatch(lane)));
+  }
+
+  /** A blocked caller cannot add to its batch, so holding the batch back gains nothing. */
+  private static boolean isAwaitedBatch(SendQueue lane) {
+    return lane.key.kind() == RequestKind.WRITE
+        && lane.unheardCalls() < CALLS_OF_AWAITED_BATCHES
+        && lane.oldest().request.awaited
+        && lane.isWorthwhile();
   }
 
   private boolean isOnTheBeat(SendQueue lane) {

@@ -14,52 +14,85 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** This client's copy of one table's shards. */
+/**
+ * This client's copy of one table's shards. Any thread may look a row up, and needs this lock only
+ * if it comes upon a step of an update.
+ */
 final class ShardMap {
-  /** About a millisecond's work, for which the answers from all other shards wait. */
-  private static final int ROUTES_PER_TURN = 256;
+  /** About a millisecond's work, for which the requests of those shards wait. */
+  private static final int ROUTES_PER_STEP = 256;
 
   final String table;
 
-  /** Requests that came before the first copy did. */
-  final Set<Request> waiting = new LinkedHashSet<>();
+  private final Map<SendQueue.Key, PeakThroughput> loads = new ConcurrentHashMap<>();
 
-  private final Map<SendQueue.Key, PeakThroughput> loads = new HashMap<>();
-
+  // Changed under this lock.
   private volatile RouteIndex routes = new RouteIndex();
+  private volatile boolean isForgotten;
+
+  /** Requests whose rows have no route, as before the first copy has come. */
+  private final Set<Request> waiting = new LinkedHashSet<>();
 
   // Used by one update at a time, and between updates to ask for the next.
-  private long tableId;
-  private long version;
-  private long hintNumber;
+  private volatile long tableId;
+  private volatile long version;
+  private volatile long hintNumber;
+
+  /**
+   * Who relied on the routes that were replaced.
+   *
+   * @param requests those that have no attempt, oldest first for each shard
+   * @param servers whose queues may hold the others
+   */
+  record Displaced(List<Request> requests, Set<Address> servers) {
+    Displaced() {
+      this(new ArrayList<>(), new LinkedHashSet<>());
+    }
+  }
 
   /** A part of an update, after which every row has a route again. */
   interface Step {
-    /** Returns the requests that must be routed again, oldest first per shard. */
-    List<Request> take();
+    Displaced take();
   }
 
   ShardMap(String table) {
     this.table = table;
   }
 
-  /** Only in the router's turns. */
   PeakThroughput loadOf(SendQueue.Key lane) {
     return loads.computeIfAbsent(lane, key -> new PeakThroughput());
   }
 
+  /** Null if the row has no route, or a step is changing it. */
   @Nullable ShardRoute routeFor(byte[] row) {
-    return routes.atOrBelow(row);
+    ShardRoute route = routes.atOrBelow(row);
+    return route != null && route.endsAfter(row) && !route.isReplaced() ? route : null;
   }
 
-  /** The same without the router's lock. The result holds the row, but may have been replaced. */
-  @Nullable ShardRoute foresee(byte[] row) {
-    ShardRoute route = routeFor(row);
-    return route != null && route.endsAfter(row) ? route : null;
+  /**
+   * Keeps a request for the next step, unless its row has a route by now or no step will come.
+   * Called under the request's lock.
+   */
+  synchronized boolean keepUnlessRouted(Request request) {
+    if (isForgotten || routeFor(request.row) != null) {
+      return false;
+    }
+    request.waitsForMap = this;
+    waiting.add(request);
+    return true;
+  }
+
+  synchronized void unlist(Request request) {
+    waiting.remove(request);
+  }
+
+  boolean isForgotten() {
+    return isForgotten;
   }
 
   WatchMapRequest.Builder whatIsKnown() {
@@ -72,10 +105,10 @@ final class ShardMap {
   }
 
   /**
-   * Takes in news. Called without the router's lock, it does all that it can so, and gives the rest
-   * to {@code inTurn} in short steps.
+   * Takes in news. It does all that it can without the lock, and gives the rest to {@code steps} in
+   * short steps.
    */
-  void update(MapUpdate news, Consumer<Step> inTurn) {
+  void update(MapUpdate news, Consumer<Step> steps) {
     version = 0; // if this throws half way, only a whole map will mend the copy
     boolean isComplete = true;
     if (news.whole() || routes.isEmpty()) {
@@ -87,18 +120,19 @@ final class ShardMap {
         if (page.getById()) {
           return;
         }
-        whole.put(routesIn(page));
+        whole.put(routesIn(page), new Displaced());
       }
-      inTurn.accept(() -> replaceAll(whole));
+      steps.accept(() -> replaceAll(whole));
     } else {
-      isComplete = updateInSlices(news, inTurn) || news.hintNumber() != 0;
+      isComplete = updateInSlices(news, steps) || news.hintNumber() != 0;
     }
     hintNumber = Math.max(hintNumber, news.hintNumber());
     version = isComplete ? news.version() : 0;
   }
 
-  /** Drops the whole copy, and returns every request. */
-  List<Request> forget() {
+  /** Drops the whole copy for good. */
+  synchronized Displaced forget() {
+    isForgotten = true;
     return replaceAll(new RouteIndex());
   }
 
@@ -107,56 +141,57 @@ final class ShardMap {
    *
    * @return false if it named a shard by an id that is not known here
    */
-  private boolean updateInSlices(MapUpdate news, Consumer<Step> inTurn) {
+  private boolean updateInSlices(MapUpdate news, Consumer<Step> steps) {
     var slice = new ArrayList<ShardRoute>();
     boolean knewAll = true;
     for (ByteString packed : news.pages()) {
       MapPage page = MapPages.unpack(packed);
       if (page.getById()) {
-        put(slice, inTurn);
-        knewAll &= move(page, news.hintNumber() != 0, inTurn);
+        put(slice, steps);
+        knewAll &= move(page, news.hintNumber() != 0, steps);
         continue;
       }
       for (ShardRoute route : routesIn(page)) {
-        if (slice.size() >= ROUTES_PER_TURN && !route.follows(slice.get(slice.size() - 1))) {
-          put(slice, inTurn);
+        if (slice.size() >= ROUTES_PER_STEP && !route.follows(slice.get(slice.size() - 1))) {
+          put(slice, steps);
         }
         slice.add(route);
       }
     }
-    put(slice, inTurn);
+    put(slice, steps);
     return knewAll;
   }
 
-  private void put(List<ShardRoute> slice, Consumer<Step> inTurn) {
+  private void put(List<ShardRoute> slice, Consumer<Step> steps) {
     if (!slice.isEmpty()) {
-      inTurn.accept(() -> routes.put(slice));
+      steps.accept(() -> change(displaced -> routes.put(slice, displaced)));
       slice.clear();
     }
   }
 
   /** False if one of them is unknown. */
-  private boolean move(MapPage page, boolean isHint, Consumer<Step> inTurn) {
+  private boolean move(MapPage page, boolean isHint, Consumer<Step> steps) {
     Map<Long, Address> servers = serversIn(page);
     var knewAll = new AtomicBoolean(true);
-    for (int from = 0; from < page.getShardsCount(); from += ROUTES_PER_TURN) {
+    for (int from = 0; from < page.getShardsCount(); from += ROUTES_PER_STEP) {
       List<ShardLocation> slice =
           page.getShardsList()
-              .subList(from, Math.min(from + ROUTES_PER_TURN, page.getShardsCount()));
-      inTurn.accept(
-          () -> {
-            var displaced = new ArrayList<Request>();
-            for (ShardLocation shard : slice) {
-              RouteIndex.Slot slot = routes.slotOf(shard.getShardId());
-              if (slot == null) {
-                knewAll.set(false);
-              } else if (!isHint || shard.getEpoch() > slot.route().epoch) {
-                slot.update(
-                    slot.route().movedTo(shard, servers.get(shard.getIncarnation())), displaced);
-              }
-            }
-            return displaced;
-          });
+              .subList(from, Math.min(from + ROUTES_PER_STEP, page.getShardsCount()));
+      steps.accept(
+          () ->
+              change(
+                  displaced -> {
+                    for (ShardLocation shard : slice) {
+                      RouteIndex.Slot slot = routes.slotOf(shard.getShardId());
+                      if (slot == null) {
+                        knewAll.set(false);
+                      } else if (!isHint || shard.getEpoch() > slot.route().epoch) {
+                        slot.update(
+                            slot.route().movedTo(shard, servers.get(shard.getIncarnation())),
+                            displaced);
+                      }
+                    }
+                  }));
     }
     return knewAll.get();
   }
@@ -178,11 +213,19 @@ final class ShardMap {
     return servers;
   }
 
-  private List<Request> replaceAll(RouteIndex next) {
-    var displaced = new ArrayList<>(waiting);
+  private Displaced replaceAll(RouteIndex next) {
+    return change(
+        displaced -> {
+          routes.abandon(displaced);
+          routes = next;
+        });
+  }
+
+  private synchronized Displaced change(Consumer<Displaced> step) {
+    var displaced = new Displaced();
+    displaced.requests.addAll(waiting);
     waiting.clear();
-    routes.abandon(displaced);
-    routes = next;
+    step.accept(displaced);
     return displaced;
   }
 }

@@ -9,7 +9,6 @@ import io.refloat.protocol.MapUpdate;
 import io.refloat.protocol.admin.WatchMapRequest;
 import io.refloat.protocol.table.TableSchema;
 import java.time.Duration;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -18,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a {@link ShardMap} up to date until the table is not found. Each answer leads to the next
- * question. An application's full heap can break that chain, so a question may be asked again.
+ * question. An application's full heap can break that chain, so a question may be asked again. For
+ * any thread.
  */
 final class ShardMapWatcher {
   private static final Backoff BACKOFF = new Backoff(Duration.ofMillis(32), Duration.ofSeconds(1));
@@ -26,29 +26,31 @@ final class ShardMapWatcher {
   /** Longer news would keep a thread of the network from the servers' answers. */
   private static final int MOST_BYTES_IN_PLACE = 8 << 10;
 
-  /** The router, as far as it cares about maps. Called only in its turns. */
+  /** How late the alarm that ends a pause may be, before it is taken for lost. */
+  private static final Duration LATEST_ALARM = Duration.ofMillis(250);
+
+  /** The router, as far as it cares about maps. */
   interface Listener {
     boolean isClosed();
 
     /** The number that the next request will get. */
     long nextNumber();
 
-    void displaced(List<Request> requests);
+    void take(ShardMap.Step step);
 
-    /** Called outside any turn. */
     void heard(TableSchema schema);
 
     /** This client may not read rows. */
-    void denied(ShardMap map);
+    void denied(ShardMapWatcher watcher);
 
     /** There is no such table, as asked before request number {@code askedBelow} came. */
-    void notFound(ShardMap map, long askedBelow);
+    void notFound(ShardMapWatcher watcher, long askedBelow);
   }
 
-  private final ShardMap map;
+  final ShardMap map;
+
   private final MapWatches watches;
   private final Environment environment;
-  private final CombiningLock turns;
   private final Listener listener;
 
   /** Odd during an update. Only the first answer to the questions of a round is applied. */
@@ -57,51 +59,50 @@ final class ShardMapWatcher {
   /** In a row. */
   private final AtomicInteger refusals = new AtomicInteger();
 
-  /** Used only in turns. */
-  private long askedNanos;
+  /** By when the next answer will have come, or the present pause ended. */
+  private volatile long overdueNanos;
 
   private record Question(WatchMapRequest request, long round, long askedBelow) {}
 
-  ShardMapWatcher(
-      ShardMap map,
-      MapWatches watches,
-      Environment environment,
-      CombiningLock turns,
-      Listener listener) {
+  ShardMapWatcher(ShardMap map, MapWatches watches, Environment environment, Listener listener) {
     this.map = map;
     this.watches = watches;
     this.environment = environment;
-    this.turns = turns;
     this.listener = listener;
+    expectWithin(MapWatches.LOST_AFTER);
   }
 
-  /** Called in a turn. */
   void ask() {
     askUnless(() -> false);
   }
 
-  /** Called in a turn, for a request that an outdated map may be holding up. */
-  void askAgainIfLost() {
-    if (environment.nanos() - askedNanos > MapWatches.LOST_AFTER.toNanos()) {
-      askUnless(() -> watches.keepsWatching(map.table));
+  void askAgainIfLost(long nowNanos) {
+    if (nowNanos - overdueNanos > 0) {
+      askAgain();
     }
+  }
+
+  /** Unless a session has the question, which may rightly be silent for any time. */
+  void askAgain() {
+    askUnless(() -> watches.keepsWatching(map.table));
   }
 
   private void askUnless(BooleanSupplier isNeedless) {
     long present = round.get();
-    if (listener.isClosed() || present % 2 == 1) {
+    if (listener.isClosed() || map.isForgotten() || present % 2 == 1) {
       return;
     }
-    askedNanos = environment.nanos();
+    expectWithin(MapWatches.LOST_AFTER);
     var question = new Question(map.whatIsKnown().build(), present, listener.nextNumber());
-    turns.afterwards(
-        () -> {
-          if (!isNeedless.getAsBoolean()) {
-            Callbacks.whenDone(
-                MapUpdate.fetch(question.request(), watches::watch),
-                (news, failure) -> heard(question, news, failure));
-          }
-        });
+    if (!isNeedless.getAsBoolean()) {
+      Callbacks.whenDone(
+          MapUpdate.fetch(question.request(), watches::watch),
+          (news, failure) -> heard(question, news, failure));
+    }
+  }
+
+  private void expectWithin(Duration time) {
+    overdueNanos = environment.nanos() + time.toNanos();
   }
 
   private void heard(Question question, @Nullable MapUpdate news, @Nullable Throwable failure) {
@@ -121,7 +122,7 @@ final class ShardMapWatcher {
     Runnable update =
         () -> {
           listener.heard(news.schema());
-          map.update(news, step -> turns.take(() -> listener.displaced(step.take())));
+          map.update(news, listener::take);
         };
     try {
       if (!endRound(question, update)) {
@@ -132,7 +133,7 @@ final class ShardMapWatcher {
       throw e;
     }
     refusals.set(0);
-    turns.take(this::ask);
+    ask();
   }
 
   /** False, with nothing done, if another answer came first. */
@@ -150,9 +151,9 @@ final class ShardMapWatcher {
 
   private void failed(Question question, Status.Code code) {
     if (code == Status.Code.NOT_FOUND || code == Status.Code.INVALID_ARGUMENT) {
-      turns.take(() -> endRound(question, () -> listener.notFound(map, question.askedBelow())));
+      endRound(question, () -> listener.notFound(this, question.askedBelow()));
     } else if (code == Status.Code.PERMISSION_DENIED) {
-      turns.take(() -> endRound(question, () -> listener.denied(map)));
+      endRound(question, () -> listener.denied(this));
     } else if (code == Status.Code.DEADLINE_EXCEEDED) {
       // A call that found no coordinator has waited already, and burdened none.
       refusals.set(0);
@@ -164,8 +165,8 @@ final class ShardMapWatcher {
 
   private void askLater(int refused) {
     long present = round.get();
-    environment.after(
-        BACKOFF.after(refused, environment.random()),
-        () -> turns.take(() -> askUnless(() -> round.get() != present)));
+    Duration pause = BACKOFF.after(refused, environment.random());
+    expectWithin(pause.plus(LATEST_ALARM));
+    environment.after(pause, () -> askUnless(() -> round.get() != present));
   }
 }

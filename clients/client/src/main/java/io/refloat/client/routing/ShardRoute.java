@@ -3,13 +3,31 @@ package io.refloat.client.routing;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.admin.ShardLocation;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** One shard as the map last showed it, with the requests that rely on that. */
+/**
+ * One shard as the map last showed it, with the requests that wait for it. A shard that is opening,
+ * or whose server is away, would refuse its whole backlog again and again, at the cost of the
+ * processors that must bring it back. So only one request goes, as a scout. The rest do not simply
+ * wait for news from the map, since the coordinator may be slow or away.
+ *
+ * <p>For any thread. A shard that serves lists nothing, and is passed without its lock. Whoever
+ * lists or unlists a request holds that request's lock.
+ */
 final class ShardRoute {
+  /** What a request is to do. */
+  enum Entry {
+    GO,
+    /** It is kept here, until a scout finds the shard serving or the route is replaced. */
+    WAIT,
+    REPLACED
+  }
+
   final long tableId;
   final long shardId;
   final long epoch;
@@ -22,16 +40,19 @@ final class ShardRoute {
   final @Nullable Address server;
 
   /** Just above the horizon that the shard last told of. */
-  long lowestStamp;
+  volatile long lowestStamp;
 
-  private final RequestList requests = new RequestList();
+  // Changed under this lock.
   private volatile boolean replaced;
 
   /** Why the shard is thought not to serve, or null if it is thought to. */
   private volatile @Nullable String away;
 
-  private @Nullable Request scout;
-  private boolean hasServed;
+  private volatile @Nullable Request scout;
+  private volatile boolean hasServed;
+
+  /** Those that have no attempt, oldest first. */
+  private @Nullable NavigableSet<Request> waiting;
 
   ShardRoute(long tableId, ShardLocation location, @Nullable Address server) {
     this.tableId = tableId;
@@ -58,7 +79,6 @@ final class ShardRoute {
     return new ShardRoute(this, location, next);
   }
 
-  /** May be called without the router's lock. */
   boolean endsAfter(byte[] row) {
     return end.length == 0 || Arrays.compareUnsigned(row, end) < 0;
   }
@@ -67,43 +87,66 @@ final class ShardRoute {
     return start.length > 0 && Arrays.equals(start, other.end);
   }
 
-  /** May be called without the router's lock. */
-  boolean seemsToServe() {
-    return !replaced && away == null;
-  }
-
   boolean isReplaced() {
     return replaced;
   }
 
-  /** Notes that the map no longer shows this, and returns the requests that relied on it. */
-  List<Request> replace() {
+  /** Notes that the map no longer shows this, and says who relied on it. */
+  synchronized void replace(ShardMap.Displaced displaced) {
     replaced = true;
-    return requests.toList();
+    displaced.requests().addAll(takeWaiting());
+    if (server != null) {
+      displaced.servers().add(server);
+    }
   }
 
-  /** Lists a request here, and nowhere else. */
-  void add(Request request) {
-    if (!equals(request.route)) {
-      if (request.placeInRoute != null) {
-        request.placeInRoute.leave();
+  /** Whether a request may be sent. */
+  Entry enter(Request request) {
+    if (server != null && away == null && !replaced && !isOpening()) {
+      return Entry.GO;
+    }
+    synchronized (this) {
+      if (isOpening()) {
+        away = "its shard is opening";
       }
-      request.route = this;
-      request.placeInRoute = requests.add(request);
+      if (!replaced && server != null) {
+        scout = away != null && scout == null ? request : scout;
+        if (away == null || request.equals(scout)) {
+          return Entry.GO;
+        }
+      }
+      return keep(request) ? Entry.WAIT : Entry.REPLACED;
     }
   }
 
-  /**
-   * Whether a request may be sent. A shard that is opening, or whose server is away, would refuse
-   * its whole backlog again and again, at the cost of the processors that must bring it back. So
-   * only one request goes, as a scout. The rest do not simply wait for news from the map, since the
-   * coordinator may be slow or away.
-   */
-  boolean admits(Request request) {
-    if (away != null && scout == null) {
-      scout = request;
+  /** The shard did not serve this request, and would serve no other. Says if it is the scout. */
+  synchronized Entry foundAway(Request request, String why) {
+    away = why;
+    return enter(request);
+  }
+
+  /** Lists a request that has no attempt, unless the route has been replaced. */
+  synchronized boolean keep(Request request) {
+    if (replaced) {
+      return false;
     }
-    return away == null || request.equals(scout);
+    if (waiting == null) {
+      waiting = new TreeSet<>(Comparator.comparingLong(it -> it.number));
+    }
+    request.waitsAtRoute = true;
+    waiting.add(request);
+    return true;
+  }
+
+  void unlist(Request request) {
+    if (request.waitsAtRoute) {
+      synchronized (this) {
+        if (waiting != null) {
+          waiting.remove(request);
+        }
+        request.waitsAtRoute = false;
+      }
+    }
   }
 
   /** Whether the map calls it opening, and it has answered no request since. */
@@ -113,41 +156,53 @@ final class ShardRoute {
 
   /** Why requests are not being sent. */
   String trouble() {
-    return away != null ? away : "its shard is " + state.name().toLowerCase(Locale.ROOT);
-  }
-
-  /** The shard did not serve a request, and would serve no other. */
-  void foundAway(String why) {
-    away = why;
+    String why = away;
+    return why != null ? why : "its shard is " + state.name().toLowerCase(Locale.ROOT);
   }
 
   /** The shard has taken a request. If that was the scout, returns those that it held back. */
   List<Request> foundServing(Request request) {
-    hasServed = true;
-    if (!request.equals(scout)) {
+    if (hasServed && !request.equals(scout)) {
       return List.of();
     }
-    scout = null;
-    away = null;
-    return heldBack();
+    synchronized (this) {
+      hasServed = true;
+      if (!request.equals(scout)) {
+        return List.of();
+      }
+      scout = null;
+      away = null;
+      return takeWaiting();
+    }
   }
 
   /**
    * Unlists a request that has ended. If it was the scout and has found out nothing, returns the
    * next: the newest, which will be last to run out of time.
    */
-  @Nullable Request remove(Request request) {
-    Objects.requireNonNull(request.placeInRoute).leave();
+  @Nullable Request leave(Request request) {
+    unlist(request);
     if (!request.equals(scout)) {
       return null;
     }
-    List<Request> waiting = heldBack();
-    scout = waiting.isEmpty() ? null : waiting.get(waiting.size() - 1);
-    return scout;
+    synchronized (this) {
+      if (!request.equals(scout)) {
+        return null;
+      }
+      scout = waiting == null || waiting.isEmpty() ? null : waiting.last();
+      return scout;
+    }
   }
 
-  private List<Request> heldBack() {
-    return requests.toList().stream().filter(each -> each.attempt == null).toList();
+  /** For when all requests are about to be routed again. */
+  synchronized void forgetScout() {
+    scout = null;
+  }
+
+  private List<Request> takeWaiting() {
+    List<Request> all = waiting == null ? List.of() : List.copyOf(waiting);
+    waiting = null;
+    return all;
   }
 
   /** Whether an attempt made by way of {@code earlier} is already going to the right place. */

@@ -18,6 +18,22 @@ import java.util.function.Predicate;
  * families than another. Safe to use from any thread.
  */
 final class TablePin {
+  /** How the table that a map shows stands to the pinned one. */
+  enum Fit {
+    ALLOWED,
+    MAP_IS_OLDER,
+    TABLE_IS_GONE
+  }
+
+  /** Of an answer. */
+  enum Verdict {
+    ACCEPTED,
+    /** It comes from another table than an earlier one did. */
+    OTHER_TABLE,
+    /** A read has found other families than the work has learned since, and must be sent again. */
+    OTHER_FAMILIES
+  }
+
   /** The latest that any of the client's work has heard of, by the id of the table. */
   private final Map<Long, KnownFamilies> latest;
 
@@ -53,13 +69,13 @@ final class TablePin {
     this.needed = needed;
   }
 
-  boolean allows(long table) {
-    return tableId == 0 || tableId == table;
-  }
-
-  /** Whether a map that shows this table has yet to learn of the pinned one. Ids rise. */
-  boolean isNewerThan(long table) {
-    return tableId > table;
+  /** Ids rise. */
+  Fit fit(long table) {
+    long pinned = tableId;
+    if (pinned == 0 || pinned == table) {
+      return Fit.ALLOWED;
+    }
+    return pinned > table ? Fit.MAP_IS_OLDER : Fit.TABLE_IS_GONE;
   }
 
   /** What an attempt is sent with. It must then be {@link #ended}. */
@@ -67,33 +83,49 @@ final class TablePin {
     return isAnswered ? families : guessFor(attempt);
   }
 
-  /** Whether it was answered, refused or lost. An answer is first {@linkplain #accept accepted}. */
-  void ended(Attempt attempt) {
+  /**
+   * Whether it was answered, refused or lost. An answer is first {@linkplain #judge judged}.
+   *
+   * @param isInDoubt this attempt, or another of its request that has ended, may have been applied
+   */
+  void ended(Attempt attempt, boolean isInDoubt) {
     if (!isAnswered) {
-      noteDoubt(attempt);
-      uncount(attempt);
+      synchronized (this) {
+        guessMayHaveApplied |=
+            attempt.isGuess && isInDoubt && attempt.request.kind == RequestKind.WRITE;
+        uncount(attempt);
+      }
     }
   }
 
-  /**
-   * Whether a read that asked for the families has found others than the work has learned since. It
-   * must then be sent again with those.
-   */
-  boolean isOvertaken(Attempt attempt, Message answer) {
+  /** Takes in an answer. Of two first ones at once, the second is judged by the first. */
+  Verdict judge(Attempt attempt, Message answer) {
+    if (isAnswered) {
+      return verdictOn(attempt, answer);
+    }
+    synchronized (this) {
+      Verdict verdict = verdictOn(attempt, answer);
+      if (verdict == Verdict.ACCEPTED && !isAnswered) {
+        pinTo(attempt.tableId(), answer);
+      }
+      return verdict;
+    }
+  }
+
+  private Verdict verdictOn(Attempt attempt, Message answer) {
+    if (isOvertaken(attempt, answer)) {
+      return Verdict.OTHER_FAMILIES;
+    }
+    return fit(attempt.tableId()) == Fit.ALLOWED ? Verdict.ACCEPTED : Verdict.OTHER_TABLE;
+  }
+
+  private boolean isOvertaken(Attempt attempt, Message answer) {
     KnownFamilies known = families;
     return attempt.familySet == 0
         && !(answer instanceof Outcome)
         && known.table() == attempt.tableId()
         && known.token() != 0
         && (known.token() != familySetIn(answer) || known.hasLostAny());
-  }
-
-  /** Takes in an answer, unless it comes from another table than an earlier one did. */
-  boolean accept(Attempt attempt, Message answer) {
-    if (!isAnswered) {
-      pinTo(attempt.tableId(), answer);
-    }
-    return allows(attempt.tableId());
   }
 
   /** Takes in a {@code FAMILIES_CHANGED}, and says whether the next attempt will know more. */
@@ -126,22 +158,12 @@ final class TablePin {
     return families;
   }
 
-  /** The request's other attempts that are still in flight count as in doubt too. */
-  private synchronized void noteDoubt(Attempt ended) {
-    Request request = ended.request;
-    guessMayHaveApplied |=
-        ended.isGuess && request.mayHaveApplied() && request.inDoubt >= request.inFlight;
-  }
-
   private synchronized void uncount(Attempt attempt) {
     guessesInFlight -= attempt.isGuess ? 1 : 0;
     attempt.isGuess = false;
   }
 
-  private synchronized void pinTo(long table, Message answer) {
-    if (isAnswered || !allows(table)) {
-      return;
-    }
+  private void pinTo(long table, Message answer) {
     if (answer instanceof ScanReply page && page.hasFamilies()) {
       families = KnownFamilies.of(table, page.getFamilies());
       share(families);

@@ -2,8 +2,6 @@ package io.refloat.client.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
-import io.refloat.protocol.data.Get;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -12,10 +10,7 @@ class AttemptQueueTest {
   void attemptsLeaveOldestFirstInWhateverOrderTheyCame() {
     var queue = new AttemptQueue();
     for (long number : new long[] {2, 5, 3, 1, 6, 5, 4}) {
-      var request =
-          new Request(RequestKind.GET, "t", null, ByteString.EMPTY, Get.getDefaultInstance());
-      request.number = number;
-      queue.add(new Attempt(request, 1));
+      queue.add(Attempts.of(Attempts.request(RequestKind.GET, "t", number), 0));
     }
 
     assertThat(LongStream.range(0, 7).map(i -> queue.remove().number))

@@ -36,12 +36,14 @@ class ShardMapTest {
           step.take();
           steps.incrementAndGet();
           for (int key = 0; key < KEYS; key++) {
-            assertThat(map.foresee(keyOf(key).toByteArray())).isNotNull();
+            assertThat(map.routeFor(keyOf(key).toByteArray())).isNotNull();
           }
         });
 
     assertThat(steps).hasValueGreaterThan(10);
-    assertThat(map.foresee("11990".getBytes(UTF_8))).extracting(it -> it.shardId).isEqualTo(11991L);
+    assertThat(map.routeFor("11990".getBytes(UTF_8)))
+        .extracting(it -> it.shardId)
+        .isEqualTo(11991L);
   }
 
   @Test

@@ -18,8 +18,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Reads that were sent past the router meet each kind of trouble that only it can deal with. */
-class DirectReadsTest {
+/** Small reads whose callers wait meet each kind of trouble. */
+class AwaitedReadsTest {
   private static final int READS = 10;
 
   @Test
@@ -38,7 +38,7 @@ class DirectReadsTest {
   }
 
   @Test
-  void theyFollowTheirShardWhetherItsNewsComesBeforeOrAfterTheRouterHasThem() {
+  void theyFollowTheirShardWhetherItsNewsComesAtOnceOrLater() {
     for (int millis : List.of(0, 100)) {
       run(
           scene -> {

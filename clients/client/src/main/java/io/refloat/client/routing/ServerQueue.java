@@ -1,0 +1,235 @@
+package io.refloat.client.routing;
+
+import io.refloat.client.routing.RequestEvent.Leaving;
+import io.refloat.client.routing.RequestEvent.Plain;
+import io.refloat.client.routing.RequestEvent.SetBack;
+import io.refloat.client.routing.RequestMachine.Action;
+import io.refloat.environment.Callbacks;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.Limits;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Owns what is queued for one server and in flight to it. Any thread may call its methods, which
+ * only leave mail. The mail is read on the thread of the server's connection, which must wake for
+ * each call and reply anyway. So a request changes threads once on its way out, and not at all on
+ * its way back, and the queue needs no lock.
+ */
+final class ServerQueue {
+  /** So that a flood of mail keeps nothing from leaving. */
+  private static final int MAIL_PER_TURN = 1_024;
+
+  private static final long KEPT_IDLE_NANOS = Duration.ofMinutes(1).toNanos();
+
+  private final Router router;
+  private final Address server;
+  private final Executor thread;
+  private final Queue<Consumer<Turn>> mail = new ConcurrentLinkedQueue<>();
+  private final Runnable readMail = this::readMail;
+  private final ReplyReader replies;
+  private volatile long lastTurnNanos;
+  private volatile boolean isBusy;
+
+  // Used only on its thread.
+  private final Set<SentCall> calls = new LinkedHashSet<>();
+  private ServerBatcher batcher = new ServerBatcher();
+  private long timesEmptySeen;
+  private boolean awaitsTick;
+  private boolean isRetired;
+
+  ServerQueue(Router router, Address server, Executor thread) {
+    this.router = router;
+    this.server = server;
+    this.thread = thread;
+    replies = new ReplyReader(router);
+    lastTurnNanos = router.environment.nanos();
+  }
+
+  void add(List<Attempt> attempts) {
+    post(turn -> takeIn(attempts, turn));
+  }
+
+  void routesChanged() {
+    post(this::rerouteOutdated);
+  }
+
+  void abandoned(Attempt attempt) {
+    post(
+        turn -> {
+          if (attempt.lane != null) {
+            attempt.lane.abandoned(attempt);
+          }
+        });
+  }
+
+  void tick() {
+    post(turn -> awaitsTick = false);
+  }
+
+  /** Forgets all that is queued or in flight. Replies that still come reach their requests. */
+  void empty() {
+    post(
+        turn -> {
+          calls.clear();
+          batcher = new ServerBatcher();
+          awaitsTick = false;
+        });
+  }
+
+  /** Wakes it only if it has work and has done none for a while, or has long had none. */
+  void lookAround(long nowNanos) {
+    long patience = isBusy || !mail.isEmpty() ? router.watchdog.roundNanos : KEPT_IDLE_NANOS;
+    if (nowNanos - lastTurnNanos >= patience) {
+      post(turn -> tidyUp(nowNanos, turn));
+    }
+  }
+
+  /** Each letter has a wake of its own, so there is no flag that a lost wake could leave set. */
+  private void post(Consumer<Turn> letter) {
+    mail.add(letter);
+    thread.execute(readMail);
+  }
+
+  private void readMail() {
+    if (!mail.isEmpty()) {
+      router.inTurn(this::takeTurn);
+    }
+  }
+
+  private void takeTurn(Turn turn) {
+    readLetters(turn);
+    // What that sent back here, from retries and callbacks, leaves in its order with the rest.
+    readLetters(turn);
+    long now = router.environment.nanos();
+    if (batcher.hasQueued()) {
+      depart(now, turn);
+    }
+    if (batcher.hasQueued() && !awaitsTick) {
+      awaitsTick = true;
+      router.queues.wakeAtNextTick(this, now);
+    }
+    isBusy = !batcher.isIdle();
+    lastTurnNanos = now;
+  }
+
+  private void readLetters(Turn turn) {
+    Consumer<Turn> letter;
+    for (int i = 0; i < MAIL_PER_TURN && (letter = mail.poll()) != null; i++) {
+      letter.accept(turn);
+    }
+    turn.finish();
+  }
+
+  private void takeIn(List<Attempt> attempts, Turn turn) {
+    if (isRetired) {
+      router.queues.add(server, attempts);
+      return;
+    }
+    long now = router.environment.nanos();
+    if (batcher.isIdle()) {
+      startAfreshIfRested(now);
+    }
+    for (Attempt attempt : attempts) {
+      // The news may have passed this queue before the attempt came.
+      if (attempt.isOutdated()) {
+        turn.apply(attempt.request, Plain.ROUTE);
+      }
+      if (attempt.counts()) {
+        SendQueue lane = batcher.laneFor(attempt.request);
+        RequestEvent refusal = router.overload.refusalOf(attempt, lane, batcher.lanes(), now);
+        if (refusal == null) {
+          lane.add(attempt);
+        } else {
+          turn.apply(attempt.request, refusal);
+        }
+      }
+    }
+  }
+
+  /** A client that has had all its answers does not wait with its next batch. */
+  private void startAfreshIfRested(long now) {
+    long timesEmpty = router.outstanding.tally().timesEmpty();
+    if (timesEmpty != timesEmptySeen || batcher.hasRested(now)) {
+      batcher = new ServerBatcher();
+    }
+    timesEmptySeen = timesEmpty;
+  }
+
+  private void rerouteOutdated(Turn turn) {
+    var attempts = new ArrayList<Attempt>();
+    calls.forEach(call -> attempts.addAll(call.unanswered()));
+    batcher.lanes().forEach(lane -> lane.addQueuedTo(attempts));
+    for (Attempt attempt : attempts) {
+      if (attempt.isOutdated()) {
+        turn.apply(attempt.request, Plain.ROUTE);
+      }
+    }
+  }
+
+  private void tidyUp(long now, Turn turn) {
+    awaitsTick = false;
+    for (SentCall call : List.copyOf(calls)) {
+      if (now - call.overdueNanos > 0) {
+        lose(call, null, turn);
+      }
+    }
+    if (batcher.isIdle() && now - lastTurnNanos >= KEPT_IDLE_NANOS) {
+      isRetired = true;
+      router.queues.remove(server, this);
+    }
+  }
+
+  private void depart(long now, Turn turn) {
+    OutstandingRequests.Tally tally = router.outstanding.tally();
+    for (ServerBatcher.Call call :
+        batcher.takeCalls(
+            now,
+            router.queues.pace(now, tally),
+            attempt -> turn.apply(attempt.request, new Leaving(attempt)) == Action.SEND)) {
+      var sent = new SentCall(call, now);
+      calls.add(sent);
+      RequestKind.Batch batch =
+          router.outstanding.batchFor(server, call.attempts(), tally, router.timeout);
+      listen(sent, batch.longestCall(), router.calls.send(call.kind(), batch));
+    }
+  }
+
+  private void listen(SentCall sent, Duration longest, CompletableFuture<RequestKind.Reply> part) {
+    sent.overdueNanos = router.environment.nanos() + 2 * longest.toNanos();
+    Callbacks.whenDone(part, (reply, failure) -> post(turn -> heard(sent, reply, failure, turn)));
+  }
+
+  private void heard(
+      SentCall sent, RequestKind.@Nullable Reply reply, @Nullable Throwable failure, Turn turn) {
+    boolean isFirst = !sent.isHeardOf();
+    sent.call.heard(reply, isFirst, sent.sentNanos, router.environment.nanos());
+    if (reply == null || !sent.take(reply, (attempt, it) -> replies.read(attempt, it, turn))) {
+      lose(sent, failure, turn);
+    } else if (reply.progress().getTicket() == 0) {
+      calls.remove(sent);
+    } else if (router.outstanding.isClosed()) {
+      lose(sent, null, turn);
+    } else {
+      if (isFirst || reply.answers().isEmpty()) {
+        sent.unanswered().forEach(attempt -> replies.taken(attempt, !isFirst, turn));
+      }
+      listen(sent, Limits.LONGEST_TRANSFER, router.calls.redeem(sent.call, server, reply));
+    }
+  }
+
+  private void lose(SentCall sent, @Nullable Throwable failure, Turn turn) {
+    calls.remove(sent);
+    Setback setback = Setback.ofLost(sent, server, failure);
+    sent.lose().forEach(attempt -> ReplyReader.end(attempt, new SetBack(attempt, setback), turn));
+  }
+}

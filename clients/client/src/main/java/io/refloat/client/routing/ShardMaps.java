@@ -1,0 +1,132 @@
+package io.refloat.client.routing;
+
+import com.google.common.cache.CacheBuilder;
+import io.refloat.client.routing.RequestEvent.GivenUp;
+import io.refloat.client.routing.RequestEvent.Plain;
+import io.refloat.client.routing.RequestFailure.Reason;
+import io.refloat.protocol.table.TableSchema;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The maps of the tables that this client uses. Each is followed from its first request until its
+ * table is not found, and its news sends on the requests that it concerns. For any thread.
+ */
+final class ShardMaps implements ShardMapWatcher.Listener {
+  private static final int TABLES_REMEMBERED = 4_096;
+
+  /** What new work guesses, by the id of the table. */
+  final Map<Long, KnownFamilies> families =
+      CacheBuilder.newBuilder().maximumSize(TABLES_REMEMBERED).<Long, KnownFamilies>build().asMap();
+
+  private final Router router;
+  private final MapWatches watches;
+  private final Map<String, ShardMapWatcher> watchers = new ConcurrentHashMap<>();
+
+  ShardMaps(Router router, MapWatches watches) {
+    this.router = router;
+    this.watches = watches;
+  }
+
+  /** With null, the request is kept until its map has news. Called under the request's lock. */
+  @Nullable ShardRoute locate(Request request, Turn turn) {
+    request.stopWaitingForMap();
+    while (true) {
+      ShardMapWatcher watcher = watcherOf(request.table, turn);
+      ShardRoute route = watcher.map.routeFor(request.row);
+      if (route != null || watcher.map.keepUnlessRouted(request)) {
+        return route;
+      }
+      if (watcher.map.isForgotten()) {
+        watchers.remove(request.table, watcher);
+      }
+    }
+  }
+
+  private ShardMapWatcher watcherOf(String table, Turn turn) {
+    ShardMapWatcher known = watchers.get(table);
+    if (known != null) {
+      return known;
+    }
+    var made = new ShardMapWatcher(new ShardMap(table), watches, router.environment, this);
+    known = watchers.putIfAbsent(table, made);
+    if (known != null) {
+      return known;
+    }
+    turn.later(made::ask);
+    return made;
+  }
+
+  PeakThroughput loadOf(Request request) {
+    ShardMapWatcher watcher = watchers.get(request.table);
+    return watcher == null ? new PeakThroughput() : watcher.map.loadOf(request.laneKey);
+  }
+
+  void askAgainIfLost(long nowNanos) {
+    watchers.values().forEach(watcher -> watcher.askAgainIfLost(nowNanos));
+  }
+
+  /** For when any of the questions may have been lost. */
+  void askAgain() {
+    watches.startOver();
+    watchers.values().forEach(ShardMapWatcher::askAgain);
+  }
+
+  @Override
+  public boolean isClosed() {
+    return router.outstanding.isClosed();
+  }
+
+  @Override
+  public long nextNumber() {
+    return router.outstanding.nextNumber();
+  }
+
+  @Override
+  public void take(ShardMap.Step step) {
+    router.inCallersTurn(
+        turn -> {
+          ShardMap.Displaced displaced = step.take();
+          router.queues.routesChanged(displaced.servers());
+          turn.route(displaced.requests());
+        });
+  }
+
+  @Override
+  public void heard(TableSchema schema) {
+    KnownFamilies known = families.get(schema.getId());
+    if (known != null && known.isOutdatedBy(schema)) {
+      families.remove(schema.getId(), known);
+    }
+  }
+
+  @Override
+  public void denied(ShardMapWatcher watcher) {
+    forget(watcher, Long.MAX_VALUE, new GivenUp(Reason.DENIED, Setback.DENIED));
+  }
+
+  @Override
+  public void notFound(ShardMapWatcher watcher, long askedBelow) {
+    String why = "there is no table '" + watcher.map.table + "'";
+    forget(watcher, askedBelow, new GivenUp(Reason.NO_SUCH_TABLE, why));
+  }
+
+  /** A request that came after the question did may be for a table that has been created since. */
+  private void forget(ShardMapWatcher watcher, long askedBelow, GivenUp failure) {
+    router.inTurn(
+        turn -> {
+          watchers.remove(watcher.map.table, watcher);
+          ShardMap.Displaced displaced = watcher.map.forget();
+          List<Request> requests = new ArrayList<>(displaced.requests());
+          if (!displaced.servers().isEmpty()) {
+            router.outstanding.all().stream()
+                .filter(it -> it.table.equals(watcher.map.table) && it.state.attempt() != null)
+                .forEach(requests::add);
+          }
+          requests.forEach(it -> turn.apply(it, it.number < askedBelow ? failure : Plain.ROUTE));
+        });
+  }
+}

@@ -1,0 +1,33 @@
+package io.refloat.client.routing;
+
+import com.google.protobuf.ByteString;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.admin.ShardLocation;
+import io.refloat.protocol.data.Change;
+import io.refloat.protocol.data.Get;
+
+/** Requests and routes for the tests of single parts. */
+final class Attempts {
+  private Attempts() {}
+
+  static Request request(RequestKind kind, String table, long number) {
+    var body = kind == RequestKind.WRITE ? Change.getDefaultInstance() : Get.getDefaultInstance();
+    var request = new Request(kind, table, null, ByteString.EMPTY, body);
+    request.number = number;
+    return request;
+  }
+
+  static ShardRoute route(long table, long epoch) {
+    var location = ShardLocation.newBuilder().setShardId(table).setEpoch(epoch).build();
+    return new ShardRoute(table, location, new Address("server", 1));
+  }
+
+  /** Queues a request that has backed off so often. */
+  static Attempt of(Request request, int pauses) {
+    RequestState routed = request.state.at(route(1, 1));
+    RequestState state = routed.in(routed.phase(), routed.troubles().withPauses(pauses));
+    var attempt = new Attempt(request, state, 0);
+    request.state = state.queued(attempt);
+    return attempt;
+  }
+}
