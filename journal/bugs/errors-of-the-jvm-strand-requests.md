@@ -1,6 +1,6 @@
 # A full heap or a stack overflow strands other threads' requests
 
-Id: CN26, CN27, CN29. Status: fixed in part.
+Id: CN26, CN27, CN29. Status: fixed, by [the cure](#the-cure) at the end. What stands before it is the first attempt.
 
 Found by: an independent test of the clients at `c383f078`, on real processes.
 
@@ -32,10 +32,34 @@ These were seen to fail without the fixes:
 
 The descent takes about 90 ns for each submission or turn. A client whose own timers are over 3 s late can call a write's effect unknown though it had none.
 
-## What is left
+## What the first attempt left
 
 Steps can still be dropped. A future then never ends, and nor does a scan, whose page may rightly take many timeouts. `writeAll` takes one timeout for each change that was dropped. The calls of `Admin` have no second deadline.
 The cure would be to keep each request on the books until its caller's future is done, which we have not tried.
 Two tests of `CombiningLockTest`, which throw those errors themselves, are expected failures.
 
 A lost watch is noticed only after 8 s. A request for a shard that the map shows as offline is not routed again, so it revives the watch only as it times out. `LostAlarmsTest.soItIsForARequestWithAShortTimeout` is an expected failure.
+
+## The cure
+
+It came with [the new routing](../decisions/client-routing.md), and has four parts.
+
+| part | what it ends |
+|---|---|
+| An application's thread takes only its own requests as far as their servers' queues. It holds only monitors, which the JVM releases on any error | An overflow that keeps a lock, or drops another thread's step. The descent of 64 frames is gone |
+| A request stays in `OutstandingRequests` until its result has been handed to its caller's future, or to the thread that completes that. Changing that list allocates nothing | A request that nothing knows of any more |
+| After any error in a turn, the `Watchdog` empties every queue, routes each listed request again, tells each ended one's caller again, and asks for every map again | Every dropped step, without telling which it was. We had not dared to repeat a step that may have run in part. Starting over is safe where that is not, since a write keeps its number |
+| A `Promise` keeps a callback that an error has ended, and throws the error on | The steps between a request and its caller: a get's row, a scan's page, and a row's next change in a batch |
+
+The network can meet a full heap too, and drop an answer that no turn has seen. So the watchdog also starts over when `Environment.memoryShortages` has risen. That watches a soft reference, which the JVM clears before it throws.
+A call that the network has said nothing of for twice its longest time is taken for lost.
+
+The watchdog looks once a second, or four times in a timeout, and only while there are requests. It asks again for a map whose pause is overdue, and so no longer waits 8 s for that.
+The wait that `RefloatException` falls back on, in a pool with no spare thread, had no deadline. It now has the caller's.
+
+**Tests.** `JvmErrorsTest` lets each call of the client to its environment throw in turn, while writes, gets and pages follow a shard to its heir. It found two holes in the new design, which reading had not:
+`ActiveCoordinator` kept flags that said a question or an alarm was under way, and the thread of callbacks could end while it waited. `RealThreadsTest` overflows real stacks at every depth of `writeAsync`, beside eight writers.
+The expected failures of `LostAlarmsTest` now pass unchanged. `BatchOrderTest.andGivesUpAtItsDeadline` is for the pool.
+
+**Not covered.** The calls of `Admin` still have only their own alarms. An error inside Netty or gRPC can still break a connection, or leave a loop asleep until its next event; requests then end by their timeouts.
+A class that is first used with no stack left can never be initialised, which is the JVM's rule.

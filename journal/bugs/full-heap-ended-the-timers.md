@@ -1,6 +1,6 @@
 # An application's full heap ended the thread of timers
 
-Id: CL15. Status: fixed in part.
+Id: CL15. Status: fixed.
 
 Found by: an independent test of the client at `67bf8071`, on real processes.
 
@@ -27,7 +27,13 @@ Two such flags are now a `Reminder`, which sets a new alarm once the old one is 
 
 A look at the clock in each turn.
 
-## What is left
+## What that left
 
-If an alarm is lost or could not even be set, the requests of that moment are retried or end only after the client's next request or answer. `LostAlarmsTest.aFutureWhoseAlarmWasLostEndsByItsTimeout` is an expected failure.
+If an alarm is lost or could not even be set, the requests of that moment are retried or end only after the client's next request or answer. `LostAlarmsTest.aFutureWhoseAlarmWasLostEndsByItsTimeout` was an expected failure.
 Blocking gets and writes now [have a deadline of their own](errors-of-the-jvm-strand-requests.md). We did not try to repeat the setting until it succeeds, since that would spin inside the router's lock, and so keep the client from freeing memory.
+
+## The cure
+
+A `Reminder` now sets its alarm first and only then relies on it, so one that could not be set is set by the next caller. The router's [watchdog](errors-of-the-jvm-strand-requests.md#the-cure) has two, for its next round and for the first deadline, and each sets the other again.
+It repeats a setting until that succeeds, on the thread of timers and under no lock.
+`TimerQueue` could lose an action without a word, since a skip list's removal allocates after it has taken effect. It now runs an action first, and removes it afterwards. We found that by reading, and it has no test of its own.

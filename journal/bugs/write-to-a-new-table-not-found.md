@@ -16,3 +16,6 @@ Even the coordinator's answer would date the drop only to within that answer's t
 **Test.** `WriteTest.aWriteSentToADroppedTableGoesOnToItsNamesakeOnlyIfItWasRefused` was seen to fail. `aWriteThatBeganAfterItsTableWasMadeAgainReachesTheNewOneThoughItsReplyIsLost` is expected to fail.
 
 **Cost.** None.
+
+**After the routing was rebuilt.** We had hoped that [one state machine](../decisions/client-routing.md) would end this too. It does not, since what is missing is knowledge and not order.
+The client has the same messages at the same times whether its write reached the old table just before the drop, or was sent just after it. Only the old table's shard knows, and it is closed. A cure must ask that shard's dedup table, or send a bound on the cluster's time that safety would then rest on.

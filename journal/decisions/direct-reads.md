@@ -1,5 +1,7 @@
 # Reads that pass the router's lock
 
+This was replaced when [the routing was rebuilt](client-routing.md), which has no lock to pass.
+
 Every request took the router's one lock twice, to be entered in four lists and struck from them. That was a fifth of a client's time. Those lists serve timeouts, retries, credits and news of the map, none of which matters to a read that is answered within a millisecond.
 
 | option | verdict |

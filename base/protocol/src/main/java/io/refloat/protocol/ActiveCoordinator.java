@@ -159,6 +159,17 @@ public final class ActiveCoordinator {
     open.forEach(call -> call.reply.completeExceptionally(CLOSED.asRuntimeException()));
   }
 
+  /** For when an error of the JVM may have dropped a question or an alarm of the search. */
+  public void searchAfresh() {
+    synchronized (this) {
+      beingAsked.clear();
+      searchDue = false;
+      urgentSearchDue = false;
+    }
+    search();
+    searchLater();
+  }
+
   private synchronized void searchLater() {
     if (calls.isEmpty()) {
       return;

@@ -133,14 +133,18 @@ final class CallbackThreads implements Executor {
   private void runUntilIdle() {
     do {
       try {
-        while (!tasks.isEmpty()) {
-          runAll();
-          awaitNews();
-        }
+        EndlessLoop.untilDone(this::runWhileTasksCome);
       } finally {
         hasThread.set(false);
       }
     } while (!tasks.isEmpty() && hasThread.compareAndSet(false, true));
+  }
+
+  private void runWhileTasksCome() {
+    while (!tasks.isEmpty()) {
+      runAll();
+      awaitNews();
+    }
   }
 
   private void awaitNews() {

@@ -2,6 +2,7 @@ package io.refloat.client;
 
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.refloat.client.RefloatException.Effect;
@@ -13,6 +14,7 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** Nothing that a caller does with a future or a thread changes what the client sends. */
 class BatchOrderTest {
@@ -73,18 +75,7 @@ class BatchOrderTest {
   void aPoolWithNoSpareThreadStillWaitsForTheAnswer() throws Exception {
     var answer = new CompletableFuture<String>();
     var waiter = new CompletableFuture<Thread>();
-    try (var pool =
-        new ForkJoinPool(
-            1,
-            ForkJoinPool.defaultForkJoinWorkerThreadFactory,
-            null,
-            false,
-            1,
-            1,
-            1,
-            null,
-            1,
-            TimeUnit.MINUTES)) {
+    try (var pool = poolWithNoSpareThread()) {
       var waited =
           pool.submit(
               () -> {
@@ -98,6 +89,37 @@ class BatchOrderTest {
 
       assertThat(waited.get()).isEqualTo("acknowledged");
     }
+  }
+
+  @Test
+  @Timeout(60)
+  void andGivesUpAtItsDeadline() {
+    try (var pool = poolWithNoSpareThread()) {
+      var never = new CompletableFuture<String>();
+      var waited =
+          pool.submit(
+              () -> RefloatException.await(never, true, it -> it.get(1, TimeUnit.MILLISECONDS)));
+
+      try {
+        assertThatThrownBy(waited::get).hasMessageContaining("no answer in time");
+      } finally {
+        never.complete("too late");
+      }
+    }
+  }
+
+  private static ForkJoinPool poolWithNoSpareThread() {
+    return new ForkJoinPool(
+        1,
+        ForkJoinPool.defaultForkJoinWorkerThreadFactory,
+        null,
+        false,
+        1,
+        1,
+        1,
+        null,
+        1,
+        TimeUnit.MINUTES);
   }
 
   private interface Script {

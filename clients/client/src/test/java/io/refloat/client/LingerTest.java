@@ -6,6 +6,7 @@ import io.refloat.simulation.Simulation;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -34,6 +35,51 @@ class LingerTest {
 
           Duration each = simulation.driver().since(start).dividedBy(100);
           assertThat(each.toMillis() < 3).as("each took %s", each).isEqualTo(awaited);
+        });
+  }
+
+  @Test
+  void aServerThatIsSeldomCalledGetsThePaceOfABusyClient() {
+    Simulation.run(
+        1,
+        simulation -> {
+          var cluster = new ScriptedCluster(simulation);
+          ScriptedCluster.Server holding = cluster.addServer();
+          ScriptedCluster.Server seldom = cluster.addServer();
+          holding.answers = new CompletableFuture<>();
+          cluster.assign(1, "", "m", holding);
+          cluster.assign(2, "m", "", seldom);
+          Table table = cluster.table();
+          var _ =
+              table.writeAllAsync(IntStream.range(0, 5_000).mapToObj(i -> put("a" + i)).toList());
+
+          for (int millis = 0; millis < 300; millis++) {
+            var _ = table.writeAsync(put(millis % 10 == 0 ? "z" : "a"));
+            simulation.driver().sleep(Duration.ofMillis(1));
+          }
+
+          assertThat(seldom.requests).hasSizeBetween(9, 11);
+        });
+  }
+
+  @Test
+  void aCallerThatHasHadAllItsAnswersDoesNotWaitWithItsNextBatch() {
+    Simulation.run(
+        1,
+        simulation -> {
+          var cluster = new ScriptedCluster(simulation);
+          for (int i = 0; i < 9; i++) {
+            cluster.assign(
+                i + 1, i == 0 ? "" : "" + i, i == 8 ? "" : "" + (i + 1), cluster.addServer());
+          }
+          Table table = cluster.table();
+          var batch = IntStream.range(0, 900).mapToObj(i -> put("%03d".formatted(i))).toList();
+          table.writeAll(batch);
+
+          long start = simulation.driver().nanos();
+          table.writeAllAsync(batch).forEach(CompletableFuture::join);
+
+          assertThat(simulation.driver().since(start)).isLessThan(Duration.ofMillis(3));
         });
   }
 

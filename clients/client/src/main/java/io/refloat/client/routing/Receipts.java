@@ -281,7 +281,8 @@ public final class Receipts {
     }
   }
 
-  private void reportAgain() {
+  /** Whether or not a report is under way. */
+  void reportAgain() {
     reporting.set(false);
     reportIfNeeded();
   }

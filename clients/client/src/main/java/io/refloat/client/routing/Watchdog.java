@@ -132,6 +132,8 @@ final class Watchdog {
     for (Request request : requests) {
       turn.apply(request, Plain.START_OVER);
     }
+    turn.later(coordinator::searchAfresh);
     turn.later(router.maps::askAgain);
+    turn.later(router.receipts()::reportAgain);
   }
 }
