@@ -36,6 +36,10 @@ final class ShardMaps implements ShardMapWatcher.Listener {
     request.stopWaitingForMap();
     while (true) {
       ShardMapWatcher watcher = watcherOf(request.table, turn);
+      if (request.state.troubles().last() != null) {
+        // An outdated map may be its trouble, and the watchdog's round is up to a second away.
+        turn.later(() -> watcher.askAgainIfLost(router.environment.nanos()));
+      }
       ShardRoute route = watcher.map.routeFor(request.row);
       if (route != null || watcher.map.keepUnlessRouted(request)) {
         return route;
