@@ -101,6 +101,14 @@ final class SendQueue {
     return queue.size() >= key.kind().maxBatch || queuedBytes >= FULL_BATCH_BYTES;
   }
 
+  int queuedItems() {
+    return queue.size();
+  }
+
+  long queuedBytes() {
+    return queuedBytes;
+  }
+
   int unheardCalls() {
     return calls;
   }

@@ -68,7 +68,11 @@ final class ServerBatcher {
 
   /** For a client with so many requests out, whose last was queued so long ago. */
   static LingerPolicy paceOf(int outstanding, long quietNanos) {
-    return new LingerPolicy(quietNanos >= LULL_NANOS ? 0 : outstanding);
+    return new LingerPolicy(isLull(quietNanos) ? 0 : outstanding);
+  }
+
+  static boolean isLull(long quietNanos) {
+    return quietNanos >= LULL_NANOS;
   }
 
   SendQueue laneFor(Request request) {
@@ -134,6 +138,30 @@ final class ServerBatcher {
     followsBeat = nanos > 0;
     writesDueNanos =
         nowNanos + Math.min(nanos, LingerPolicy.LONGEST_BEAT.toNanos()) - AHEAD_OF_THE_BEAT_NANOS;
+  }
+
+  /** What {@link #takeCalls} has just left queued. */
+  List<Gathering> gatherings(long nowNanos, LingerPolicy pace) {
+    var held = new ArrayList<Gathering>();
+    for (SendQueue lane : lanes.values()) {
+      if (lane.hasQueued()) {
+        held.add(new Gathering(lane, nowNanos + leastWaitNanos(lane, nowNanos, pace)));
+      }
+    }
+    return held;
+  }
+
+  private long leastWaitNanos(SendQueue lane, long nowNanos, LingerPolicy pace) {
+    if (!hasGathered(lane, nowNanos)) {
+      // It waits for a reply, as a rule. Its other reasons can do with a look at each tick.
+      return Router.TICK.toNanos() / 2;
+    }
+    if (isOnTheBeat(lane)) {
+      return writesDueNanos - nowNanos;
+    }
+    long waited = nowNanos - lastDepartureNanos;
+    long ofOldest = nowNanos - lane.oldest().request.admittedNanos;
+    return pace.gapNanos(LingerPolicy.LONGEST_GAP) - Math.max(waited, ofOldest);
   }
 
   boolean hasQueued() {

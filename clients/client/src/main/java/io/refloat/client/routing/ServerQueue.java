@@ -7,6 +7,7 @@ import io.refloat.client.routing.RequestMachine.Action;
 import io.refloat.environment.Callbacks;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Limits;
+import io.refloat.protocol.LingerPolicy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -40,6 +41,9 @@ final class ServerQueue {
   private volatile long lastTurnNanos;
   private volatile boolean isBusy;
 
+  /** Empty during a turn, and whenever no tick is to come. */
+  private volatile List<Gathering> gatherings = List.of();
+
   // Used only on its thread.
   private final Set<SentCall> calls = new LinkedHashSet<>();
   private ServerBatcher batcher = new ServerBatcher();
@@ -55,8 +59,20 @@ final class ServerQueue {
     lastTurnNanos = router.environment.nanos();
   }
 
-  void add(List<Attempt> attempts) {
-    post(turn -> takeIn(attempts, turn));
+  void add(List<Attempt> attempts, long nowNanos) {
+    mail.add(turn -> takeIn(attempts, turn));
+    for (Gathering lane : gatherings) {
+      if (lane.absorbs(attempts, nowNanos)) {
+        return;
+      }
+    }
+    thread.execute(readMail);
+  }
+
+  /** False if it is known that a tick would find nothing to do. */
+  boolean mayBeDue(long nowNanos) {
+    List<Gathering> known = gatherings;
+    return known.isEmpty() || known.stream().anyMatch(it -> nowNanos - it.untilNanos >= 0);
   }
 
   void routesChanged() {
@@ -94,7 +110,7 @@ final class ServerQueue {
     }
   }
 
-  /** Each letter has a wake of its own, so there is no flag that a lost wake could leave set. */
+  /** The letter has a wake of its own, so there is no flag that a lost wake could leave set. */
   private void post(Consumer<Turn> letter) {
     mail.add(letter);
     thread.execute(readMail);
@@ -107,32 +123,34 @@ final class ServerQueue {
   }
 
   private void takeTurn(Turn turn) {
+    gatherings = List.of();
+    // What the first letters send back here, as retries, leaves in its order with the rest.
     readLetters(turn);
-    // What that sent back here, from retries and callbacks, leaves in its order with the rest.
-    readLetters(turn);
+    if (readLetters(turn)) {
+      thread.execute(readMail);
+    }
     long now = router.environment.nanos();
+    // Before the turn ends, since waking callers takes far longer than a call does to leave.
     if (batcher.hasQueued()) {
       depart(now, turn);
-    }
-    if (batcher.hasQueued() && !awaitsTick) {
-      awaitsTick = true;
-      router.queues.wakeAtNextTick(this, now);
     }
     isBusy = !batcher.isIdle();
     lastTurnNanos = now;
   }
 
-  private void readLetters(Turn turn) {
-    Consumer<Turn> letter;
-    for (int i = 0; i < MAIL_PER_TURN && (letter = mail.poll()) != null; i++) {
+  /** Says whether some may be left. */
+  private boolean readLetters(Turn turn) {
+    int read = 0;
+    for (Consumer<Turn> letter; read < MAIL_PER_TURN && (letter = mail.poll()) != null; read++) {
       letter.accept(turn);
     }
-    turn.finish();
+    turn.passOn();
+    return read == MAIL_PER_TURN;
   }
 
   private void takeIn(List<Attempt> attempts, Turn turn) {
     if (isRetired) {
-      router.queues.add(server, attempts);
+      router.queues.add(server, attempts, router.environment.nanos());
       return;
     }
     long now = router.environment.nanos();
@@ -191,16 +209,23 @@ final class ServerQueue {
 
   private void depart(long now, Turn turn) {
     OutstandingRequests.Tally tally = router.outstanding.tally();
-    for (ServerBatcher.Call call :
+    LingerPolicy pace = router.queues.pace(now, tally);
+    List<ServerBatcher.Call> due =
         batcher.takeCalls(
-            now,
-            router.queues.pace(now, tally),
-            attempt -> turn.apply(attempt.request, new Leaving(attempt)) == Action.SEND)) {
+            now, pace, attempt -> turn.apply(attempt.request, new Leaving(attempt)) == Action.SEND);
+    for (ServerBatcher.Call call : due) {
       var sent = new SentCall(call, now);
       calls.add(sent);
       RequestKind.Batch batch =
           router.outstanding.batchFor(server, call.attempts(), tally, router.timeout);
       listen(sent, batch.longestCall(), router.calls.send(call.kind(), batch));
+    }
+    if (batcher.hasQueued()) {
+      if (!awaitsTick) {
+        awaitsTick = true;
+        router.queues.wakeAtNextTick(this, now);
+      }
+      gatherings = batcher.gatherings(now, pace);
     }
   }
 

@@ -31,13 +31,14 @@ final class ServerQueues {
 
   /** Each list is handed over. */
   void add(Map<Address, List<Attempt>> attempts) {
-    lastArrivalNanos = router.environment.nanos();
-    attempts.forEach(this::add);
+    long now = router.environment.nanos();
+    lastArrivalNanos = now;
+    attempts.forEach((server, some) -> add(server, some, now));
   }
 
-  void add(Address server, List<Attempt> attempts) {
+  void add(Address server, List<Attempt> attempts, long nowNanos) {
     ServerQueue known = byServer.get(server);
-    (known != null ? known : byServer.computeIfAbsent(server, this::open)).add(attempts);
+    (known != null ? known : byServer.computeIfAbsent(server, this::open)).add(attempts, nowNanos);
   }
 
   private ServerQueue open(Address server) {
@@ -82,12 +83,16 @@ final class ServerQueues {
     nextTick.setBy(nowNanos + Router.TICK.toNanos(), nowNanos);
   }
 
-  /** Those that ask again meanwhile are left for the next. */
+  /** Those that ask again meanwhile are left for the next. A lull ends all pacing. */
   private void tick() {
+    long now = router.environment.nanos();
+    boolean isLull = ServerBatcher.isLull(now - lastArrivalNanos);
     for (int left = waiting.size(); left > 0; left--) {
       ServerQueue queue = waiting.poll();
-      if (queue != null) {
+      if (queue != null && (isLull || queue.mayBeDue(now))) {
         queue.tick();
+      } else if (queue != null) {
+        wakeAtNextTick(queue, now);
       }
     }
   }

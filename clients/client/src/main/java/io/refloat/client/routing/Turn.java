@@ -66,6 +66,12 @@ final class Turn {
 
   /** The turn may go on afterwards. */
   void finish() {
+    passOn();
+    tellCallers();
+  }
+
+  /** Does all of {@link #finish}, but for telling callers. */
+  void passOn() {
     for (int i = 0; i < later.size(); i++) {
       later.get(i).run();
     }
@@ -79,6 +85,9 @@ final class Turn {
       router.queues.add(queued);
       queued.clear();
     }
+  }
+
+  private void tellCallers() {
     if (!ended.isEmpty()) {
       for (Request request : ended) {
         Ending ending = Objects.requireNonNull(request.state.ending());
