@@ -319,8 +319,9 @@ public final class GrpcNetwork implements Network, Network.Gradual {
   }
 
   @Override
-  public Executor threadOf(Address peer, Environment environment) {
-    return loopsOfPeers.computeIfAbsent(peer, it -> loopsForCalls().next());
+  public PeerThread threadOf(Address peer, Environment environment) {
+    EventLoop loop = loopsOfPeers.computeIfAbsent(peer, it -> loopsForCalls().next());
+    return new PeerThread(loop, loop::inEventLoop);
   }
 
   private EventLoopGroup loopsForCalls() {

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -88,9 +89,16 @@ public interface Network extends AutoCloseable {
    * Runs brief tasks that never block, one at a time. If this is asked before the first call to
    * {@code peer}, they run on the thread of its connection, so a call that they make wakes nobody.
    */
-  default Executor threadOf(Address peer, Environment environment) {
-    return task -> environment.after(Duration.ZERO, task);
+  default PeerThread threadOf(Address peer, Environment environment) {
+    return new PeerThread(task -> environment.after(Duration.ZERO, task), () -> false);
   }
+
+  /**
+   * See {@link #threadOf}.
+   *
+   * @param isCurrent true only where no task can be running on another thread
+   */
+  record PeerThread(Executor tasks, BooleanSupplier isCurrent) {}
 
   /** Whether a call tells its callee that this process can relay for it. */
   default boolean offersToRelay() {

@@ -28,7 +28,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Stream;
@@ -66,8 +65,10 @@ final class RestlessCluster implements Network {
   }
 
   @Override
-  public Executor threadOf(Address peer, Environment environment) {
-    return loops.get(peer.port() % SERVERS);
+  public PeerThread threadOf(Address peer, Environment environment) {
+    ExecutorService loop = loops.get(peer.port() % SERVERS);
+    var thread = CompletableFuture.supplyAsync(Thread::currentThread, loop);
+    return new PeerThread(loop, () -> Thread.currentThread().equals(thread.getNow(null)));
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.refloat.environment.Callbacks;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Limits;
 import io.refloat.protocol.LingerPolicy;
+import io.refloat.protocol.Network.PeerThread;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -16,7 +17,6 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +34,7 @@ final class ServerQueue {
 
   private final Router router;
   private final Address server;
-  private final Executor thread;
+  private final PeerThread thread;
   private final Queue<Consumer<Turn>> mail = new ConcurrentLinkedQueue<>();
   private final Runnable readMail = this::readMail;
   private final ReplyReader replies;
@@ -48,10 +48,11 @@ final class ServerQueue {
   private final Set<SentCall> calls = new LinkedHashSet<>();
   private ServerBatcher batcher = new ServerBatcher();
   private long timesEmptySeen;
+  private boolean isInTurn;
   private boolean awaitsTick;
   private boolean isRetired;
 
-  ServerQueue(Router router, Address server, Executor thread) {
+  ServerQueue(Router router, Address server, PeerThread thread) {
     this.router = router;
     this.server = server;
     this.thread = thread;
@@ -66,7 +67,7 @@ final class ServerQueue {
         return;
       }
     }
-    thread.execute(readMail);
+    thread.tasks().execute(readMail);
   }
 
   /** False if it is known that a tick would find nothing to do. */
@@ -113,12 +114,30 @@ final class ServerQueue {
   /** The letter has a wake of its own, so there is no flag that a lost wake could leave set. */
   private void post(Consumer<Turn> letter) {
     mail.add(letter);
-    thread.execute(readMail);
+    thread.tasks().execute(readMail);
+  }
+
+  /**
+   * A reply is dealt with before the connection's next is read. A gateway relies on that, to drop
+   * the pages that it has no room for.
+   */
+  private void postReply(Consumer<Turn> letter) {
+    if (thread.isCurrent().getAsBoolean() && !isInTurn) {
+      mail.add(letter);
+      readMail();
+    } else {
+      post(letter);
+    }
   }
 
   private void readMail() {
     if (!mail.isEmpty()) {
-      router.inTurn(this::takeTurn);
+      isInTurn = true;
+      try {
+        router.inTurn(this::takeTurn);
+      } finally {
+        isInTurn = false;
+      }
     }
   }
 
@@ -127,7 +146,7 @@ final class ServerQueue {
     // What the first letters send back here, as retries, leaves in its order with the rest.
     readLetters(turn);
     if (readLetters(turn)) {
-      thread.execute(readMail);
+      thread.tasks().execute(readMail);
     }
     long now = router.environment.nanos();
     // Before the turn ends, since waking callers takes far longer than a call does to leave.
@@ -231,7 +250,8 @@ final class ServerQueue {
 
   private void listen(SentCall sent, Duration longest, CompletableFuture<RequestKind.Reply> part) {
     sent.overdueNanos = router.environment.nanos() + 2 * longest.toNanos();
-    Callbacks.whenDone(part, (reply, failure) -> post(turn -> heard(sent, reply, failure, turn)));
+    Callbacks.whenDone(
+        part, (reply, failure) -> postReply(turn -> heard(sent, reply, failure, turn)));
   }
 
   private void heard(
