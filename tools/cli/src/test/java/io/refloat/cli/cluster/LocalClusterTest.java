@@ -1,5 +1,6 @@
 package io.refloat.cli.cluster;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -92,10 +93,10 @@ class LocalClusterTest {
     succeed("cluster restart file-node-1");
 
     await().atMost(Duration.ofMinutes(1)).untilAsserted(() -> succeed("status"));
-    assertThat(nodes().get("file-node-1").get("pid"))
-        .isNotEqualTo(before.get("file-node-1").get("pid"));
-    assertThat(nodes().get("file-node-2").get("pid"))
-        .isEqualTo(before.get("file-node-2").get("pid"));
+    assertThat(requireNonNull(nodes().get("file-node-1")).get("pid"))
+        .isNotEqualTo(requireNonNull(before.get("file-node-1")).get("pid"));
+    assertThat(requireNonNull(nodes().get("file-node-2")).get("pid"))
+        .isEqualTo(requireNonNull(before.get("file-node-2")).get("pid"));
   }
 
   @Test
