@@ -36,3 +36,14 @@ No read had used one since [storage confirms them all](../bugs/lease-outlasts-a-
 One case is left to the upgrade steps. If a server of 0.1 still has a lease and dies under a new coordinator, nobody records the lease's end, and a coordinator of 0.1 would refuse to replay a split or drop of its shards that came before they reopened.
 
 Three tests of commands had used the wait to make an open slow. They now slow the reading of a dead log.
+
+## Trials
+
+The product and its scripts lost about 800 lines, less than the 1,250 to 1,850 that the review had estimated.
+
+`StoredClusterTest` opened all nine archives, of versions 3 and 5 to 11, with every cell. One of them was written by release 0.1 itself. Each older one was at 10 after its start.
+
+The drill of release 0.1 upgraded a cluster to `ec9b7e3a`, went back, went forward again and finalized, on seed 1855190877. It had 555,554 acknowledged writes, no failed request and no violation, and recovered 40 shards from two lost racks.
+Its 13 nodes shared four busy cores, so its waits say nothing about speed. The rise from below 10 was not tried on a real HDFS.
+
+One simulated test of several undone splits began to fail with this change, with a shard left offline. Nothing that it runs seemed to differ but the schedule, which was not proved.
