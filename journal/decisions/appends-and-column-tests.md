@@ -34,5 +34,15 @@ A cursor only goes forward, and the tested column may come after those to return
 | Test, and rewind the cursors for a row that passes | A rewind searches each file's index again, for every row of a scan that most rows pass |
 | **A second set of cursors, over the same view** | Chosen. One set tests, and may skip blocks that lack the tested families. The other only seeks to rows that pass. A scan that all rows pass decodes its blocks twice |
 
+On one shard, with a busy machine, two runs of `ReadBenchmark` gave these nanoseconds for each stored cell. They leave out the encoding and the network, which a failed row no longer costs.
+
+| cells in a row | no test | no row passes | all rows pass |
+|---|---|---|---|
+| 1 | 343, 381 | 366, 394 | 738, 919 |
+| 10 | 263, 207 | 212, 148 | 527, 312 |
+| 360 | 118, 175 | 13, 13 | 140, 131 |
+
+So on narrow rows a test that nearly all pass doubles the shard's work. We had expected a failed row of one cell to be cheaper than a returned one, and it is not. Rates of appends and checked puts through a cluster were not measured.
+
 A row that comes in pieces is tested for its first only, and its later pages do not skip blocks: the tested cell may have gone since, and the rest of the row must still be found.
 A test on a family that the table lacks is refused. HBase's filter takes that for a missing cell, but for a native caller it is a typo that would quietly return nothing.

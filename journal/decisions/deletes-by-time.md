@@ -37,6 +37,7 @@ Whole gaps are taken, so a later tombstone covers an earlier one, and a flush ke
 ## Costs and limits
 
 - A read goes through every tombstone with ranges in its row's scopes that is later than the last plain one. On a hot row of a shard with future cells, they pile up until a flush. Reads count them as dead cells, which brings that flush about (`DeletesByTimeTest`).
+  A get over 10,000 deletes through now took 2,100 to 2,500 µs with a future cell in the shard, and 9 to 42 µs without one, when they are written as plain tombstones (`ShardBenchmark`, four runs).
 - A delete of a family's version needs a tombstone for each column that loses a version and still stores a dead one. Past 16 MB of those it is refused. That takes some 400,000 such columns in one row, and a compaction cures it.
 - A change cannot read a column after deleting from it by time. It would need the next surviving version, at each point in the list. Neither HBase nor Bigtable needs that.
 - `Garbage` reckons such a tombstone as a whole delete, so it may compact sooner than it need.
@@ -45,4 +46,14 @@ Whole gaps are taken, so a later tombstone covers an earlier one, and a flush ke
 
 `ModelTest` runs random deletes of every kind beside flushes, runs, compactions, crashes, splits, merges, loads, restores, changed limits and clocks that go back. Its model simply removes versions from a list.
 `VersionTrial` does the same through the client, in four of nine seeds of the simulation and in every run of chaos, with real snapshots, undo and bulk loads.
-The planted bug `deletes-uncover-versions` leaves the gaps out.
+The planted bug `deletes-uncover-versions` leaves the gaps out, and seed 1 catches it in 9 s.
+
+Plain requests were timed before and after all the changes of this version's cells, side by side, with `ReadBenchmark` and `ShardBenchmark`. The machine was busy, and runs of one build differed by up to 60%, so this rules out only a large cost. Each figure is one run, in nanoseconds.
+
+| | before | after |
+|---|---|---|
+| put of a hashed key, 28 shards | 2,861, 2,719, 3,018 | 2,909, 2,738 |
+| put of a series, 28 shards | 3,355, 3,822, 6,070 | 4,220, 4,851 |
+| get of ten cells | 7,212, 6,673, 8,539 | 8,627, 6,732 |
+| scan of rows of ten, a cell | 195, 217, 270 | 263, 207 |
+| compaction of the same, a cell | 571, 540, 629 | 697, 546 |
