@@ -31,8 +31,25 @@ One answer changed. A file that one snapshot has given up used to be excused for
 
 `NamedFileWatch` runs in every seed that has a watchdog.
 
-- After each step of the newest coordinator, all that the state newly names must be in storage. At each deletion, the state must not name the file.
+- After each step of the newest coordinator, all that the state newly names must be in storage. At each deletion, neither the latest state nor the latest durable one may name the file.
 - It finds references by reflection, wherever in the image they lie. So it shares no list with what it checks.
 - A real sweep comes every five minutes, which few seeds reach amid their faults. So every 100 ms it works out what a sweep would delete, and no later state may name that.
 
 It takes 6% of a simulation's samples.
+
+| planted bug | caught in seed | as |
+|---|---|---|
+| `sweep-ignores-servers` | 1 | named, though a sweep would have deleted it |
+| `sweep-ignores-restores` | 1 | the same |
+| `sweep-ignores-unreported-files` | 1 | the same |
+| `sweep-ignores-loads` | 1 | would be swept, though it is named |
+| `sweep-ignores-snapshots` | 1 | the same |
+| `sweep-ignores-cleared-files` | 1 | the same |
+| `sweep-ignores-checkpoints` | 3 | the same |
+| `shared-file-collected` | 1 | named, but missing |
+| `garbage-before-durable` | 1 | deleted, though it is named |
+
+The last was not caught in two minutes of the main seeds while the watch knew only the latest state, which has already let go of the file. It is caught in the seeds with snapshots now that the watch knows the durable one too.
+A first `sweep-ignores-cleared-files` swept only a cleared file that no undo shared, and was not caught in two minutes either. So that case may not be reached by those seeds.
+
+Not done: a model in Spin, and a recount of `FileTotals`, which decides no deletion. No bug was planted in the holders of recoveries and dead logs, and the watch does not see flush notes.

@@ -53,7 +53,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,7 +74,7 @@ public final class Coordinator implements AutoCloseable {
   private final DomainWatch domains;
   private final Timekeeping.Host clocks;
   private final AtomicReference<@Nullable CoordinatorLeader> leadership = new AtomicReference<>();
-  private volatile ObjLongConsumer<ClusterState> stepWatcher = (_, _) -> {};
+  private volatile @Nullable StepWatcher stepWatcher;
   private final SharedStorage storage;
   private final VersionGate version;
   private final CompletableFuture<@Nullable Void> unfit = new CompletableFuture<>();
@@ -196,11 +195,8 @@ public final class Coordinator implements AutoCloseable {
                     : Optional.empty());
   }
 
-  /**
-   * For checks: from now on, shows {@code watcher} the state after each step that has changed it,
-   * with the generation of the term. That is on the core's thread, and before the step is durable.
-   */
-  public void watchSteps(ObjLongConsumer<ClusterState> watcher) {
+  /** From now on, and in later terms too. */
+  public void watchSteps(StepWatcher watcher) {
     stepWatcher = watcher;
   }
 
@@ -249,7 +245,7 @@ public final class Coordinator implements AutoCloseable {
     var next =
         new CoordinatorLeader(
             term, settings, clocks, known::all, topology, fences, stop, () -> leadership.set(null));
-    next.afterStep = state -> stepWatcher.accept(state, term.engine().generation());
+    next.stepWatcher = () -> stepWatcher;
     leadership.set(next);
     return next;
   }

@@ -54,6 +54,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The active coordinator's parts, wired together. One is made for each term and dropped at its end,
@@ -92,7 +93,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
   final InspectionService inspection;
 
   /** Set before the term begins. See {@link Coordinator#watchSteps}. */
-  Consumer<ClusterState> afterStep = _ -> {};
+  Supplier<@Nullable StepWatcher> stepWatcher = () -> null;
 
   CoordinatorLeader(
       Term term,
@@ -179,7 +180,10 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
   public void react(
       Transaction<ClusterState, ClusterChange, Effect> transaction, List<ClusterChange> changes) {
     ClusterState state = transaction.state();
-    afterStep.accept(state);
+    StepWatcher watcher = stepWatcher.get();
+    if (watcher != null) {
+      transaction.send(new Effect.Start(watcher.stepped(state, term.engine().generation())));
+    }
     vigil.follow(state, changedServers);
     for (IncarnationId server : changedServers) {
       // A dead server's last report is what tells how busy its orphans will be.

@@ -2,6 +2,7 @@ package io.refloat.drill.simulated;
 
 import static java.util.stream.Collectors.toSet;
 
+import io.refloat.coordinator.StepWatcher;
 import io.refloat.coordinator.gc.UnreferencedFiles;
 import io.refloat.coordinator.state.Assignment;
 import io.refloat.coordinator.state.CheckpointRef;
@@ -33,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * state names is gone. It does not ask {@link FileHolder}, which is what it checks: it finds the
  * references by reflection, wherever in the state they lie.
  */
-final class NamedFileWatch {
+final class NamedFileWatch implements StepWatcher {
   private static final ClassValue<List<Method>> ACCESSORS =
       new ClassValue<>() {
         @Override
@@ -48,6 +49,7 @@ final class NamedFileWatch {
   private final SimulatedNode driver;
   private final Set<String> strays = new HashSet<>();
   private long newestGeneration;
+  private Collection<List<String>> durablyNamed = List.of();
 
   /** What each record of the last image names. Most are the same objects in the next. */
   private IdentityHashMap<Object, List<String>> named = new IdentityHashMap<>();
@@ -59,9 +61,13 @@ final class NamedFileWatch {
   }
 
   /** One that has been deposed may rightly name what its successor has deleted. */
-  void stepped(ClusterState state, long generation) {
+  @Override
+  public Runnable stepped(ClusterState state, long generation) {
     if (generation < newestGeneration) {
-      return;
+      return () -> {};
+    }
+    if (generation > newestGeneration) {
+      durablyNamed = List.of();
     }
     newestGeneration = generation;
     ClusterImage image = state.image();
@@ -83,6 +89,7 @@ final class NamedFileWatch {
       next.put(part, paths);
     }
     named = next;
+    return () -> durablyNamed = generation == newestGeneration ? next.values() : durablyNamed;
   }
 
   /** Takes what a sweep would find for deleted, since few runs last until a real one. */
@@ -105,7 +112,7 @@ final class NamedFileWatch {
   }
 
   private void deleted(StoragePath path) {
-    if (isNamed(path.name())) {
+    if (isNamed(path.name()) || durablyNamed.stream().anyMatch(it -> it.contains(path.name()))) {
       fail(path + " is deleted, though it is named");
     }
   }

@@ -5,8 +5,8 @@ import io.refloat.client.ClientOptions;
 import io.refloat.client.RefloatClient;
 import io.refloat.coordinator.Coordinator;
 import io.refloat.coordinator.CoordinatorSettings;
+import io.refloat.coordinator.StepWatcher;
 import io.refloat.coordinator.balancing.BalancerSettings;
-import io.refloat.coordinator.state.ClusterState;
 import io.refloat.environment.ClusterVersion;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
@@ -26,7 +26,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
-import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -46,7 +45,7 @@ final class SimulatedStore {
   final List<Member<Network.Listener>> fileNodes = new ArrayList<>();
 
   final Wiretap wiretap;
-  private ObjLongConsumer<ClusterState> stepWatcher = (_, _) -> {};
+  private StepWatcher stepWatcher = (_, _) -> () -> {};
   private final Knobs knobs;
   private final long heapBytes;
   private final BalancerSettings balancer;
@@ -92,7 +91,7 @@ final class SimulatedStore {
   }
 
   /** As {@link Coordinator#watchSteps}, for all that run now or later. */
-  void watchSteps(ObjLongConsumer<ClusterState> watcher) {
+  void watchSteps(StepWatcher watcher) {
     stepWatcher = watcher;
   }
 
@@ -151,7 +150,7 @@ final class SimulatedStore {
             .withSnapshotEvery(knobs.snapshotEvery());
     Coordinator coordinator =
         Coordinator.start(settings, node, wiretap.on(node), withFileNodes(storage));
-    coordinator.watchSteps((state, generation) -> stepWatcher.accept(state, generation));
+    coordinator.watchSteps((state, generation) -> stepWatcher.stepped(state, generation));
     // Nothing in the fault model may make one stop and wait for a human.
     node.start("watch for a stop", () -> coordinator.stopped().join());
     return coordinator;

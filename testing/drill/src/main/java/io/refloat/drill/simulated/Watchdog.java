@@ -45,7 +45,7 @@ final class Watchdog {
     this.store = store;
     this.driver = store.simulation.driver();
     namedFiles = new NamedFileWatch(store.storage, driver);
-    store.watchSteps(namedFiles::stepped);
+    store.watchSteps(namedFiles);
   }
 
   /** Starts a thread that ends the run at the first broken invariant. */

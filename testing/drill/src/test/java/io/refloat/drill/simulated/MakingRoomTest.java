@@ -82,8 +82,8 @@ class MakingRoomTest extends SnapshotTestCase {
 
   /** The disks are exhausted, or are only too full for an ordinary flush. */
   @ParameterizedTest
-  @ValueSource(ints = {5, 9})
-  void aDropAmidAnAbsenceFlushesIntoTheReserveAndKeepsItsUndo(int freeMb) {
+  @ValueSource(longs = {5, 9})
+  void aDropAmidAnAbsenceFlushesIntoTheReserveAndKeepsItsUndo(long freeMb) {
     run(
         it -> {
           createLarge(it, 3);
