@@ -73,3 +73,28 @@ Only the process that made a generation's log makes its twin, since otherwise a 
 ## Cost
 
 Twice the appends and the room for the procedure log. A commit waits for the slower of two appends, and a takeover for the slower of two fences.
+
+The commits just before and after, `771d1361` and `e4828fa9`, took turns on a machine of 32 cores that ran nothing else. Every drill found every answer right.
+
+    ./refloat drill rack-loss --shape small --log-mb 64 --warm-up 8s --observe 4s [--with-coordinator]
+
+| blackout from the fault, s | one log | with the twin | medians |
+|---|---|---|---|
+| a rack | 0.456, 0.428, 0.394, 0.446 | 0.395, 0.400, 0.367, 0.383 | 0.44, 0.39 |
+| a rack with the active coordinator | 0.542, 0.597, 0.448, 0.428 | 0.559, 0.463, 0.438, 0.501 | 0.50, 0.48 |
+| seconds that the virtual processors waited for the host's, in both drills of a turn | 35.8, 17.1, 4.1, 0.6 | 17.6, 3.4, 1.8, 1.2 | |
+
+No cost shows. That the twin's runs were quicker is no gain of its own: nothing in it could make them so, and the host held the others up more. The first drill of all was stopped after 55 s, when it had printed its result. An earlier attempt measured nothing, since the drill refuses `--observe 2s`.
+
+The simulation has no such noise. This is `RackBlackoutTest`'s scenario with seeds 1 to 11, on one build at two cluster versions:
+
+| blackout in virtual ms: least, median, most | version 10, one log | version 11 |
+|---|---|---|
+| a rack | 224, 239, 250 | 232, 247, 253 |
+| a rack with the active coordinator | 257, 279, 296 | 269, 291, 306 |
+
+So the twin costs a recovery about 10 ms. Writing one log after the other was not built, and so not timed.
+
+## Planted bugs
+
+The simulation's seed 1 catches `one-log-acknowledges`, `surplus-entries-applied` and `takeover-without-fence`, which was planted afresh.
