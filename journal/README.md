@@ -92,6 +92,7 @@ The rest of this page lists every decision, by area.
 - [A thousand clients follow the shard map](decisions/scale-shard-map.md). One feed for each table.
 - [Shard maps for thousands of clients](decisions/maps-for-thousands.md)
 - [One held call for all of a client's tables](decisions/one-watch-for-each-client.md)
+- [The procedure log is written twice](decisions/twin-log.md). The state outlives any three disks.
 
 ## Shared storage
 
@@ -173,6 +174,8 @@ The rest of this page lists every decision, by area.
 - [Flushes and compactions that do not all come at once](decisions/age-pacing.md)
 - [Letting go of logs and split-ahead files](decisions/age-releasing-logs.md)
 - [What splitting ahead costs the disk](decisions/steady-disk-bytes.md)
+- [Deleting data on full disks](decisions/making-room.md). Files that free more than they take may use the whole reserve.
+- [One list of who holds a file](decisions/file-holders.md)
 
 ## Features
 
@@ -184,6 +187,10 @@ The rest of this page lists every decision, by area.
 - [The gateway: changing a row atomically by any filter](decisions/gateway-atomic-rows.md). Read, and write if nothing has changed.
 - [The gateway: bounding callers that we did not write](decisions/gateway-bounds.md)
 - [A table has the granularity that it reports](decisions/gateway-granularity.md)
+- [Deletes by a range of time](decisions/deletes-by-time.md), and why no version comes back
+- [A unit of milliseconds](decisions/millisecond-unit.md), and a version for each increment
+- [Appends, comparisons and tests on a column](decisions/appends-and-column-tests.md)
+- [Disabled and read-only tables, and attributes](decisions/table-settings.md)
 
 ## Operating and building
 
@@ -202,6 +209,8 @@ The rest of this page lists every decision, by area.
 - [Names that a stranger would search for](decisions/renaming.md)
 - [A quicker CI](decisions/quicker-ci.md)
 - [Nineteen statements that disagreed](decisions/statements-that-disagreed.md)
+- [Running at one version](decisions/running-at-one-version.md). An older cluster rises as it starts, and read leases are gone.
+- [Addresses that change, and a name service that fails](decisions/learning-addresses.md)
 
 ## Testing and measuring
 
@@ -220,3 +229,4 @@ The rest of this page lists every decision, by area.
 - [A probe that can show half a second](decisions/drill-cheap-probe.md)
 - [The main job on the tables that a metrics company has](decisions/drill-real-tables.md)
 - [One drill on many machines](decisions/drill-members.md)
+- [When chaos may excuse a refusal for lack of room](decisions/excusing-full-disks.md)

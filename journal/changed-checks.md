@@ -507,3 +507,79 @@ It now counts at the moment of the silence. Both waits and all limits are unchan
 ## The last clock that stood still (SD5)
 
 `LastClockStoodStillTest` became an expected failure when [its fix was undone](bugs/two-seeds-with-wrong-times.md). Its faults and bounds are unchanged.
+
+## Giving data up, at version 11
+
+| check | what it was | what it is now |
+|---|---|---|
+| `FenceFaultsTest.copiesThatCannotBeReadCountAsDamaged` (replaced in `1cfbe20b`) | With reads failing on all three copies it demanded `CORRUPT`, and a seal from one copy once that could be read. That pinned [BD1 and BD2](bugs/unreadable-copy-gave-no-answer.md) | `aLoneCopyIsNotBelievedWhileTheOthersCannotBeRead` demands `UNAVAILABLE` with one readable copy, and all ten entries with two. It no longer demanded that such a log ends its wait, which became RD25's expected failure, and is now `BadSectorsTest` |
+| `FenceFaultsTest.aLogThatNoDiskCanReadIsListedAsLost` (RD25) | An expected failure that demanded the verdict within 10 s of real time | `BadSectorsTest` demands the listing within 70 s of virtual time, none in the first 50 s, and the exact entries of a salvage. The limit is longer on purpose, since a passing error must raise no alarm. Its disks fail some pages, and no longer every read |
+| `SalvageTest`'s four tests of a cut-off writer (N11) | Two expected failures and two guards | `CutOffWriterTest`. With nine nodes the assertion is the same, with a wait of 2 s and no sleep before the order, for five kinds of cut. With three nodes it demands a refusal, since that writer cannot be stopped |
+| `LowRolesTest.aReadersReportFailsTheCheck` (GU8) | An expected failure that demanded a violation, which the test before it forbids | It runs `refloat check`, and demands exit code 3, `in_doubt` and the claimant's name |
+| `HdfsRestartTest.noAcknowledgedEntryIsLostThatWay` (N5) | An expected failure that demanded all 20 entries after HDFS had cut the file | `theEntriesThatHdfsHasCutOffAreNeverLostUnseen` demands that every fence is refused until an operator settles. Stated, not fixed |
+| `LostLogTest.aDropEndsThoughALogCannotBeFenced` and `suchADropDoesNotWaitADay` (PC20, CH1) | Expected failures that demanded an end with no cure | They demand that it waits, that other tables go on, and that it completes within 60 s of the cure. Stated, not fixed |
+| `OldDisksTest.twoThatLackOnlyWhatIsNotYetOnRecord…` (K34) | An expected failure that demanded the sixth entry | It demands the first five, and a new test demands a refusal for a write 250 ms before the cut, at five phases. Stated, not fixed |
+| `SalvagedCellsTest` | It told the salvage only whether the file had runs | It also gives the places of the sorted files, as the product does from the file's length or manifest. The assertions are the same, and new cases give none |
+| `StoredFormatsTest` | | New checksums for `LOCATOR`, `CATALOG_COMMAND` and `CATALOG_SNAPSHOT`, whose samples have the new fields |
+| The file service's main seeds | A failing disk failed writes and syncs | It also fails to read every third page. No draw changed |
+
+## Running at one version
+
+| check | why | now |
+|---|---|---|
+| UpgradeTest.nothingOfSnapshotsIsRecordedBeforeVersionSix, UndoAndRoomTest.aProgramsDropIsNotFinalUnaskedAtVersion5, AttendedOperationsTest.noneIsAttendedBeforeVersion10, QuickVerdictTest.aClusterThatMayHaveOlderNodesKeepsTheSlowLimit, RepositoryContract.filesHaveTheFormOfTheVersionInTheHeader, PushdownTest's BASIC case, HeldUpAttemptTest at version 6, StoredClusterTest's drop at version 5 | No cluster runs below 10 | Removed. StoredClusterTest asserts that each fixture is at 10 after its start, and StorageUpgradeTest has three new cases |
+| FreedSpaceTest.soDoesDeletingRowsThatWereFlushedBeforeAnUpgradeFromVersion5 | Nothing writes format 2 | Removed. **Nothing is as strict**: the fixtures read and compact such files, but none asserts that their space comes back unasked |
+| ForgottenCoordinatorTest | The takeover from version 3 is deleted | Only its other case: a standby of another build leaves a running cluster alone |
+| AbandonedAttemptTest, two cases of a gateway that was idle at version 8 or 9 | as above | The same demands of a gateway that has heard of no version |
+| ClonedTokensTest (CN14) | No clone can be made at 9 | A cluster stopped at 9 is at 10 when it serves, and its clone takes the write |
+| ReadLeaseTest, now ConfirmedReadsTest | Leases are deleted | Its two cases with a lease and ServerSettingsTest's are removed; the others are unchanged. The coordinator's stand-ins demand a fence, and no wait after it |
+| CommandTest, three cases | They used the lease to make an open slow | A slow read of a dead log; the same assertions |
+| ClusterStateTest.aShardThatAServerMayStillAnswerFor... | It split after the fence, within the lease | It splits before the fence |
+| SchedulingTest's cold rows | They ran at version 5. At 10 the index shows that no block has the family | Each row has a cell of that family; the same limits |
+| server RecoveryTest.aSmallHeirOfManyShards... | It ran with an uncompressed log | The same 2 to 15 passes, counted in the log's stored bytes |
+| FullDisksTest.twoFullNodesAmongMany... | It ran at version 5. From 9 a full node may keep a spare's note (68 bytes seen) | Under 500 bytes instead of 0, which is less than any copy |
+| Knobs.lease | as above | `clocksFail`, by the same draw. Four seeds in five no longer wait for a lease |
+| SortedFileFuzz, StoredFormatsTest | No writer of format 2, or of snapshots below 16 | The same seed as stored bytes (its checksum is unchanged). PROCEDURE_SNAPSHOT's checksum changed |
+| ExportProcessTest.theMigrationCarriesOver... | Export.java is deleted | Removed |
+| RepositoryContract.norDoesItOnAServerThatIgnoresTheCondition (BK6), OddRepliesTest's fallback | No backup begins there | They assert the refusal, and that nothing is sent without the condition |
+| RepositoryContract, backups of version 8 | Adoption replaces indexing at each start | The same demands after `adopt`, and a refusal before it |
+| RoomSurveyTest | The pessimistic estimate | 4000 instead of 8000 |
+| StoreCommandsTest (N20) | A plain scan stays plain | It cuts an export at every byte. Tests that compare exports leave out the two lines |
+
+## The cures of time, and limits that are now stated
+
+- **Expiry in the drills' load (GX1).** A cell's window now moves by what the drill has seen its own clocks do (sleep, steps of the wall clock over 0.1 s). On a steady machine it is the same 5 s. `ExpiringLoadTest.andItExcusesNoMoreThanItExplains` catches a limit that is 8 s off beyond each mishap.
+- **A move's placement (SD9).** Weaker in one case: it is not demanded if the previous look's status listed a quarantined shard, since a server is then emptied with no operation. `QuarantineTest.aShardLeavesTheServerThatItWasJustMovedTo...` stages that. The seed 920289 stays in FileRunTest, unmarked.
+- **STORAGE_FULL in chaos.** Stricter: `RoomWatch` replaces `Damage.mayLackRoomAfter` (its test moved to RoomWatchTest). The excuse ends 15 s (60 s after a restart) after the news could travel, nodes that were away long ago no longer count, the model's load is no longer always excused, and the side load's interrupted scans never are. The row "Chaos allows STORAGE_FULL ... That stays" is outdated.
+- **CO2.** `twoLoadsThatAreStagedAtOnceInSuchARowAreBothKept` (expected failure) became `ofTwoLoads...OneMustComeAgain`: the second is refused, and all versions are there once it is repeated. `LoadTimestampTest.eachLoadGets...` asserted two exact timestamps; it now asserts rising, distinct milliseconds, since loads take every 16th.
+- **SD8.** Its two marked seeds are ordinary seeds of StoppedClocksRunTest.
+- **Expected failures that now assert the stated bound** (none is fixed): N24, C1, C4, C5 in RunningTimeTest; C44 in AnchoredClocksTest and LastClockStoodStillTest; C48 in LoneMachineTest; K18 in HeldUpAttemptTest; N22 in AbandonedAttemptTest and HeldUpWriteTest; N23 and G12 in RetriedWriteTest; CN11 in AttendedOperationsTest; CL20 in NamesakeTest; PC5 in DeletionByTimeTest; R3 in DedupTableTest; N44 in MutualTlsTest.
+
+## The twin log
+
+- TakeoverTest.aStandbyThatCanNeverReadTheLogLeavesTheActiveProcessAlone (CO8's expected failure) refused every read of every log. It is now ...NeverReadOneLog..., for each of the two, and also demands that the standby then takes over with all notes. With both unreadable the old failure remains.
+- SnapshotsTest (damaged, missing and reused logs) and StoreOnOldDisksTest (old and lost copies) now harm both the log and its twin, since one alone no longer shows anything. Assertions are unchanged.
+- SnapshotsTest.aStandbyDoesNotStepOverADroppedLog...: one more note in the dropped generation. Without it all of that log is carried over, and the standby rightly goes on.
+- TakeoverTest.aTakerThatSleeps...: stalls both fences, not the first only.
+- StoreOnOldDisksTest.loseTheRecordsOf also takes back the nodes' saved lengths (`acknowledged`). In three cases a node had saved them in the window, and storage then rightly refused the log.
+- BlindStandbyTest and ResignationTest run at version 10, so that they still reach the single log's paths.
+- The Spin harness is shared (`SpinModels`), and runs every `.pml` of a module.
+
+## Giving space back
+
+- `BusyShardsTest.alsoBetweenLoadsWithNoPause` (BP2's expected failure) demanded under twice the rows at the instant of the last commit, when that load's file and the one that it overwrites must both exist. It now demands under 2.5 times after each of the 20 loads, and under twice 2 s after the last.
+- `DiskSpaceTest`: 600 MB free of 8 TB was SCARCE. With the reserve's cap of 2 GB the row has 2,100 MB, and a new one has FULL at 2,000.
+- `Watchdog` no longer polls for missing files every 100 ms. `NamedFileWatch` checks at every step and deletion, with its own list.
+- The planted bugs `sweep-ignores-loads` and `sweep-ignores-snapshots` were planted afresh in the new code.
+
+## Deletes by time, and appends
+
+- `LongCallsTest.soAreEntriesThatMustEachReadTheirRow` expected some ranged deletes to be turned down near the deadline. They no longer read first, so `deletesOfARangeOfTimeFromManyRowsAreAllAppliedInTime` demands that all 2,000 succeed.
+- `UnsupportedTest` no longer expects a refusal of a `SetCell` at the server's time before a ranged delete: it is supported, and `MutationsTest` checks its answer.
+- The planted patches pieces-skip-a-family and raised-limits-bring-back got new context lines only.
+- Simulation seeds with seed % 9 in {1, 2, 5, 8} now also run a VersionTrial, which begins before the faults; chaos always runs one.
+
+## Table settings, and learned addresses
+
+- UnlistedCoordinatorTest.aListedCoordinatorTakesOverFromOneThatNobodyCanFind: servers now learn the spare's address, so the test also drops their calls to it. Same assertions. Two new cases show that they find it otherwise.
+- SnapshotTrial: a third of the trials first disable the table or make it read-only.

@@ -2,7 +2,7 @@
 # Takes a release archive. Builds the last release from the history, and has that build's own drill
 # upgrade a cluster to the archive under checked load, go back, upgrade again and finalize.
 set -euo pipefail
-readonly LAST_RELEASE=421a3865 # release 0.1
+readonly LAST_RELEASE=421a3865 # release 0.0.10
 root=$(readlink -f "$(dirname "$0")/..")
 archive=$1
 

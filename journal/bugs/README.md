@@ -14,38 +14,27 @@ These have the most to teach:
 | id | what happened | status |
 |---|---|---|
 | RV4 | [A truncation keeps thousands of busy shards closed](truncation-pauses-busy-shards.md) | fixed in part |
-| N9 | [Giving up a damaged file took values for its structure](salvage-took-values-for-structure.md) | fixed in part |
 | ST11 | [Deleting rows does not end a full cluster's refusal of writes](full-disks-cannot-be-compacted.md) | open |
-| CO20 | [A purge frees nothing while its tokens have no room](purge-waits-for-room-for-tokens.md) | open |
 | PC11, N16 | [One slow writer holds up a later limit on age](slow-writer-holds-up-a-later-limit.md) | fixed in part |
-| C1, C4, C5, C6 | [Without a majority of right clocks, timestamps are wrong](timestamps-without-right-clocks.md) | fixed in part; the rest is in the fault model |
 | C31 | [The servers that are left may not hold every shard](survivors-cannot-hold-every-shard.md) | open |
 | C35 | [A drained server gets shards that every other server has failed to open](drained-server-gets-shards-that-others-fail-to-open.md) | fixed in part |
 | N34 | [No sorted file is deleted without a coordinator](no-file-is-deleted-without-a-coordinator.md) | open |
-| N5 | [HDFS can still cut a log whose lease is made to end](hdfs-cuts-a-log-whose-lease-ends.md) | open |
 | N55 | [A short overload leaves a long queue](short-overload-leaves-a-long-queue.md) | open |
 | N26 | [Slow links put off a start or a takeover](slow-links-put-off-a-start.md) | fixed in part |
 | N39, N57 | [On HDFS, files wait for a hung disk, and logs for a slow one](hdfs-waits-for-a-bad-disk.md) | open |
 | N27 | [A long read adds up the outages that it meets](long-read-adds-up-outages.md) | open |
 | CN10 | [Time that was served but not recorded was forgotten after a full stop](unrecorded-time-was-forgotten.md) | fixed in part |
-| N24 | [Cells do not age while the whole cluster is off](cells-do-not-age-while-the-cluster-is-off.md) | open |
-| C44 | [A machine that wakes from a suspension gives timestamps that are behind](woken-machine-stamps-in-the-past.md) | open, and in the fault model |
-| C48 | [A monotonic clock that runs at many times its rate expires cells early](very-fast-clock-is-believed.md) | open, and in the fault model |
 | C70 | [Most servers are evicted for a trouble that they share](most-servers-are-evicted-for-one-pause.md) | open |
 | E26 | [On HDFS with many DataNodes, finding one cut link forgets another](hdfs-cut-links-undo-each-other.md) | open |
 | E40 | [On HDFS, writes stop while a disk that cannot be avoided is very slow](hdfs-stops-on-a-needed-disk-that-is-very-slow.md) | open |
-| N20 | [An import does not notice lines that another program has dropped](dropped-lines-go-unnoticed.md) | open; its part GW20 is fixed, and OP7 in part |
 | N36 | [A wide row's read begins again whenever its shard moves](wide-row-begins-again-after-a-move.md) | open |
 | GW6, N4, CN16, CN24 | [HBase's filters were applied in another order than HBase's](hbase-client-reorders-filters.md). [More requests that `bigtable-hbase` alters were answered wrongly](hbase-client-drops-empty-bounds.md) | fixed where a gateway can tell |
 | CN25, BG3 | [`bigtable-hbase` loses ranges of rows and pages](hbase-client-loses-ranges-and-pages.md) | one of six is refused, and the rest are open |
 | CN30 | [`bigtable-hbase` drops an empty bound of a range of columns](hbase-client-drops-one-empty-bound.md) | open |
-| CN26, CN27, CN29 | [A full heap or a stack overflow strands other threads' requests](errors-of-the-jvm-strand-requests.md) | fixed in part |
 | CN28 | [Retries starve a near caller's large write](retries-starved-a-busy-row.md#what-is-left) | open |
 | F3, K3 | [A log that was written on two copies needs both after a restart](log-on-two-copies-needs-both.md). [On three racks, spares that were never used blocked every fence](unused-spares-blocked-the-fence.md) | the first is open, and the second fixed |
 | F43 | [Two members of the catalog swap addresses](catalog-members-swap-addresses.md) | not reproduced |
 | F51 | [A file node that starts on an empty disk while cut off from the catalog stays dead](empty-file-node-finds-no-relay.md) | open |
-| G6 | [A gateway refuses some small changes to very large rows](small-changes-to-large-rows-are-refused.md) | open |
-| G12 | [Through a gateway, a put that is sent again can replace a later append or increment](retried-put-replaces-a-later-append.md) | in part; the rest is Bigtable's rule |
 | K11 | [A lost rack and one restart stopped the default cluster's catalog](lost-rack-and-restart-stopped-the-catalog.md) | fixed for the default layouts |
 | K18 | [Through a gateway, an abandoned attempt can land after its retry](abandoned-attempt-lands-after-its-retry.md) | fixed in part; the rest is in the fault model |
 | K20 | [Under overload, a quiet table's p99 passed three times its usual](quiet-table-slows-under-overload.md) | not reproduced |
@@ -54,24 +43,17 @@ These have the most to teach:
 | K27 | [A shard that really kills its servers can use them up](deadly-shard-uses-up-servers.md) | open |
 | K34 | [Two old disks look like a shorter log](two-old-disks-look-like-a-shorter-log.md). [A shard whose move was undone stayed offline](undone-move-left-its-shard-offline.md) | fixed in part |
 | K38 | [A cluster of two racks acknowledges from one](two-racks-acknowledge-from-one.md) | in the fault model |
-| R3 | [One caller's stamps left other clients unable to write to any table](poisoned-stamps-stopped-other-clients.md) | fixed in part |
 | N42, N43, N37 | [One machine could take a whole port from the others](one-machine-took-a-whole-port.md). [Two callers could keep all others out of a gateway](two-callers-filled-a-gateway.md) | fixed in part |
 | S13 | [With no coordinator, a server that nobody can confirm refuses tables with a limit on age](last-server-refuses-tables-with-an-age.md) | open |
 | N35 | [An heir is evicted because its shard is open on lost runs](heir-is-evicted-for-lost-runs.md) | open |
 | T1, K9 | [On two cores, a cold start of the whole cluster can take over 60 s](chaos-on-two-cores-has-no-slack.md) | open |
 | none | [On three DataNodes, useless offers of blocks slowed a log that left a hung disk](hdfs-useless-offers-slowed-leaving-a-hung-disk.md) | reduced |
 | none | [Opens that were getting on were begun again and again](opens-were-begun-again-and-again.md) | the repeated taking is fixed; the rest is T1 |
-| N11 | [A server that is cut off with all copies of its log goes on after `lost abandon`](abandoned-log-takes-appends.md) | fixed in part |
 | ST4 | [An empty spare on two absent nodes blocks the fence](empty-spare-blocks-the-fence.md) | fixed for five file nodes or more |
 | K19 | [The replay of ten million entries can take over 30 s](replay-of-ten-million-entries-is-too-slow.md) | open |
 | N52 | [Ten thousand queued operations drain slowly on few cores](queued-operations-drain-slowly.md) | open |
 | GU3 | [A monitor stopped expiry through a gateway](a-monitor-stopped-expiry.md) | fixed in part |
-| GU8 | [A reader made up losses](a-reader-made-up-losses.md) | fixed in part |
-| GW10 (N22) | [A paused gateway applied a delete after its retry](paused-gateway-sent-a-stale-write.md) | fixed for a pause, and for marked retries except behind a proxy |
-| GW8, CL20 (N13) | [A waiting alteration and a resumed scan reached a namesake](gateway-reached-a-namesake.md) | fixed for clients that return cookies; N13's part CL3 is fixed |
-| N23 | [Through a gateway, a retry is a new write](gateway-retry-is-a-new-write.md) | fixed for writes with a token |
 | BR1, BL1 | [Undos past a raised limit filled the coordinator's heap](undos-swelled-the-schema.md) | fixed in part |
-| CN4, CN12 | [A scanner misjudged whether its caller had a page](scanner-misjudged-who-had-a-page.md) | fixed in part; the rest is in the fault model |
 | K25 | [A catalog that is starved of processors commits nothing for a minute](starved-catalog-commits-nothing.md) | the limit on elections is fixed |
 | OT10, UN1, BS1 | [The index of backups and their folders disagreed](index-and-folders-disagreed.md) | OT10 is fixed in part, and the others are fixed |
 | BS3 | [A drop on exhausted disks gets a healthy server evicted](drop-without-room-evicts-a-server.md) | fixed in part |
@@ -82,37 +64,63 @@ These have the most to teach:
 | TO1 | [The default timeout ends before the slowest recovery](default-timeout-ends-before-the-slowest-recovery.md) | open |
 | PC24 | [Undo snapshots took the whole allowance for handed-over edits](undos-took-the-allowance-for-handovers.md) | fixed for splits, merges and moves; the rest is RV4 |
 | CO17, CO18, CO16, BP1 | [After a takeover on full disks, a drop made no room](takeover-kept-disks-full.md) | CO17 is open |
-| N44, K28 | [One certificate could not be revoked](one-certificate-cannot-be-revoked.md) | N44 is open |
-| CO2 | [A load replaced the versions of an earlier one](two-loads-shared-a-millisecond.md) | fixed in part |
-| PC2, PC5, PC6 | [One coordinator's clock deleted snapshots and forgot tokens](one-clock-deleted-snapshots-and-tokens.md) | fixed in part |
-| CN14, BC1, CN21 | [A clone dropped writes whose tokens only its source had seen](clone-took-its-sources-tokens.md) | fixed in part |
 | BK11 | [An outage counted twice in a table that came back](outage-counted-twice.md) | fixed in part |
-| PC20 | [An alteration committed though it could never end](alteration-behind-an-unfenced-log.md) | fixed in part |
-| CH1, OT14 | [A drop waits a day for a log that is lost](drop-waits-a-day-for-a-lost-log.md) | fixed in part |
-| BK6, BK7, BK12, PC7 | [A prune, a deletion or a late coordinator destroyed a good backup](prune-destroyed-a-good-backup.md) | fixed in part |
-| OP7, BG4 | [What a failed scan had printed was imported as a whole table](failed-scan-looked-whole.md) | fixed in part |
-| CN11, BC2, CN18, CN19, CN23 | [A drop through a gateway was begun after its call had ended](stale-submission-was-carried-out.md) | fixed in part |
-| CO15, BP2 | [A busy shard was never compacted between frequent loads](frequent-loads-stopped-compaction.md) | fixed in part |
-| RD25, BD1, BD2, BD3 | [A copy with a bad sector gave a sealer no answer](unreadable-copy-gave-no-answer.md) | open |
 | BG1 | [Retries through a gateway starved a busy row's other writers](retries-starved-a-busy-row.md) | fixed in part |
-| SD8, SD9 | [Three seeds of the store failed at the close](three-seeds-at-the-close.md) | open |
 | FO1 | [Two cases of the failover table took over ten seconds](two-failovers-took-over-ten-seconds.md) | open |
 | CN15 | [Dropping a family ended reads through a gateway that did not select it](other-familys-drop-ended-a-read.md) | fixed in part |
-| CL15 | [An application's full heap ended the thread of timers](full-heap-ended-the-timers.md) | fixed in part |
-| OT7, UN2, UN3 | [The room on three file nodes was overrated by half](room-on-three-nodes-was-overrated.md) | fixed in part |
 | CN9 | [Large values on slow links were still cut off](slow-transfers-are-still-cut-off.md) | fixed in part |
 | RD1 | [A file that took over an hour to write could never be stored](slow-file-outlived-its-id.md) | fixed in part |
-| CO8 | [A standby that cannot read the lost log deposes the coordinator that has the state](blind-standby-defeats-the-rescue.md) | fixed in part |
-| OT16 | [A coordinator resigns with the only copy of the state](resignation-drops-the-only-state.md) | open |
-| RD42 | [A `lost abandon` that was rolled back had given data up](rolled-back-order-gave-data-up.md) | fixed in part |
 | RD45 | [A cluster of one or two racks cannot move to as many new ones](two-racks-cannot-give-way.md) | open |
 | SD7 | [A long grace for stragglers outlasts the trouble that called for it](grace-outlasted-the-uneven-disks.md) | open |
 | SD4, SD5 | [Two seeds of the store's simulation had wrong times](two-seeds-with-wrong-times.md) | fixed in part |
+
+## Stated in the manual, and not fixed
+
+| id | what happened | status |
+|---|---|---|
+| N23 | [Through a gateway, a retry is a new write](gateway-retry-is-a-new-write.md) | fixed in part, and the rest stated |
+| GW10 (N22) | [A paused gateway applied a delete after its retry](paused-gateway-sent-a-stale-write.md) | fixed in part, and the rest stated |
+| GW8, CL20 (N13) | [A waiting alteration and a resumed scan reached a namesake](gateway-reached-a-namesake.md) | fixed in part, and the rest stated |
+| R3 | [One caller's stamps left other clients unable to write to any table](poisoned-stamps-stopped-other-clients.md) | fixed in part, and the rest stated |
+| PC2, PC5, PC6 | [One coordinator's clock deleted snapshots and forgot tokens](one-clock-deleted-snapshots-and-tokens.md) | fixed in part, and the rest stated |
+| CN11, BC2, CN18, CN19, CN23 | [A drop through a gateway was begun after its call had ended](stale-submission-was-carried-out.md) | fixed in part, and the rest stated |
+| C1, C4, C5, C6 | [Without a majority of right clocks, timestamps are wrong](timestamps-without-right-clocks.md) | fixed in part, and the rest stated |
+| C48 | [A monotonic clock that runs at many times its rate expires cells early](very-fast-clock-is-believed.md) | fixed in part, and the rest stated |
+| N20 | [An import does not notice lines that another program has dropped](dropped-lines-go-unnoticed.md) | fixed in part, and the rest stated |
+| CN14, BC1, CN21 | [A clone dropped writes whose tokens only its source had seen](clone-took-its-sources-tokens.md) | fixed in part, and the rest stated |
+| CH1, OT14 | [A drop waits a day for a log that is lost](drop-waits-a-day-for-a-lost-log.md) | fixed in part, and the rest stated |
+| PC20 | [An alteration committed though it could never end](alteration-behind-an-unfenced-log.md) | fixed in part, and the rest stated |
+| N5 | [HDFS can still cut a log whose lease is made to end](hdfs-cuts-a-log-whose-lease-ends.md) | fixed in part, and the rest stated |
+| N9 | [Giving up a damaged file took values for its structure](salvage-took-values-for-structure.md) | fixed in part, and the rest stated |
+| N44, K28 | [One certificate could not be revoked](one-certificate-cannot-be-revoked.md) | stated |
+| G12 | [Through a gateway, a put that is sent again can replace a later append or increment](retried-put-replaces-a-later-append.md) | stated |
+| C44 | [A machine that wakes from a suspension gives timestamps that are behind](woken-machine-stamps-in-the-past.md) | stated |
+| N24 | [Cells do not age while the whole cluster is off](cells-do-not-age-while-the-cluster-is-off.md) | stated |
 
 ## Fixed
 
 | id | what happened | status |
 |---|---|---|
+| GR4 | [An undo raised the least number of shards](undo-stopped-merging.md) | fixed |
+| GR1 | [Space that nobody referred to stayed for a month](space-that-nobody-referred-to.md) | fixed |
+| GX1 | [The drill dated cells by one clock, and judged them by another](drill-judged-expiry-by-another-clock.md) | fixed: the checker was wrong |
+| CL15 | [An application's full heap ended the thread of timers](full-heap-ended-the-timers.md) | fixed |
+| CN26, CN27, CN29 | [A full heap or a stack overflow strands other threads' requests](errors-of-the-jvm-strand-requests.md) | fixed |
+| CN4, CN12 | [A scanner misjudged whether its caller had a page](scanner-misjudged-who-had-a-page.md) | fixed |
+| G6 | [A gateway refuses some small changes to very large rows](small-changes-to-large-rows-are-refused.md) | fixed |
+| CO15, BP2 | [A busy shard was never compacted between frequent loads](frequent-loads-stopped-compaction.md) | fixed |
+| CO20 | [A purge frees nothing while its tokens have no room](purge-waits-for-room-for-tokens.md) | fixed |
+| CO8 | [A standby that cannot read the lost log deposes the coordinator that has the state](blind-standby-defeats-the-rescue.md) | fixed |
+| OT16 | [A coordinator resigns with the only copy of the state](resignation-drops-the-only-state.md) | fixed |
+| CO2 | [A load replaced the versions of an earlier one](two-loads-shared-a-millisecond.md) | fixed |
+| SD8, SD9 | [Three seeds of the store failed at the close](three-seeds-at-the-close.md) | fixed |
+| OP7, BG4 | [What a failed scan had printed was imported as a whole table](failed-scan-looked-whole.md) | fixed |
+| OT7, UN2, UN3 | [The room on three file nodes was overrated by half](room-on-three-nodes-was-overrated.md) | fixed |
+| BK6, BK7, BK12, PC7 | [A prune, a deletion or a late coordinator destroyed a good backup](prune-destroyed-a-good-backup.md) | fixed |
+| RD25, BD1, BD2, BD3 | [A copy with a bad sector gave a sealer no answer](unreadable-copy-gave-no-answer.md) | fixed |
+| GU8 | [A reader made up losses](a-reader-made-up-losses.md) | fixed |
+| RD42 | [A `lost abandon` that was rolled back had given data up](rolled-back-order-gave-data-up.md) | fixed |
+| N11 | [A server that is cut off with all copies of its log goes on after `lost abandon`](abandoned-log-takes-appends.md) | fixed |
 | N32 | [A leader of the catalog that few can call stays](leader-that-few-can-call-stays.md) | fixed |
 | CO12 | [A takeover renewed the limit on keeping shards closed](takeover-renews-the-limit-on-closing.md) | fixed |
 | N21 | [With a lease, a suspended server returns overwritten values](lease-outlasts-a-suspension.md) | fixed |

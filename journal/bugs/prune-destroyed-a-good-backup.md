@@ -62,7 +62,7 @@ Entries and the mark are written without the condition, so the backups on such a
 **PC7.** A prune deletes nothing unless the place has the mark `index/~complete`, which `backup adopt` writes after entering every backup. Backups no longer index their elders as they begin:
 that could not vouch for one whose records were mislaid just then.
 
-The plain form of this, in which only an empty place marks itself, would have stopped `delete` from freeing space in every place of release 0.1, though those are wholly indexed.
+The plain form of this, in which only an empty place marks itself, would have stopped `delete` from freeing space in every place of release 0.0.10, though those are wholly indexed.
 But a backup shares files only with its own cluster's, and a cluster's version only rises. So a backup without an entry needs only files from before version 9.
 A place in which every file's writer has a header of version 9 or later therefore marks itself, and an empty place is just one case of that.
 The mark lies among the entries and sorts last, so a place whose index is away, or has yet to be copied, has no mark either.

@@ -426,7 +426,7 @@ public abstract class RepositoryContract {
   @Test
   public final void aPlaceThatOnlyIndexedBackupsHaveUsedNeedsNoAdoption() throws IOException {
     backUp("monday", stored("sorted/1/1", 100));
-    repository.objects().store().delete(BackupIndex.MARK); // as release 0.1 leaves it
+    repository.objects().store().delete(BackupIndex.MARK); // as release 0.0.10 leaves it
 
     repository.delete("monday");
 

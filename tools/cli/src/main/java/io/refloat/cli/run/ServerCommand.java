@@ -32,7 +32,7 @@ final class ServerCommand extends NodeCommand {
 
   @Mixin private CoordinatorsOption coordinators;
 
-  /** Ignored. Release 0.1 took it, and a node that refused it would stay down in an upgrade. */
+  /** Ignored. Release 0.0.10 took it, and a node that refused it would stay down in an upgrade. */
   @Option(names = "--lease-ms", hidden = true)
   @SuppressWarnings("unused")
   private long leaseMillis;
