@@ -45,6 +45,7 @@ class RealThreadsTest {
   }
 
   /** Writes on the way back from an overflow, so that each try has one more frame to spare. */
+  @SuppressWarnings("InfiniteRecursion")
   private void writeFromTheBrink(int[] successes) {
     try {
       writeFromTheBrink(successes);

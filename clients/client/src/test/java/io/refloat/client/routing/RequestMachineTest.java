@@ -92,7 +92,7 @@ class RequestMachineTest {
       if (effect == Effect.NONE) {
         unrefuted.remove(attempt);
       }
-      Next next = Next.values()[random.nextInt(Next.values().length)];
+      Next next = List.of(Next.values()).get(random.nextInt(Next.values().length));
       return new SetBack(
           attempt,
           new Setback(
