@@ -31,3 +31,4 @@ The price is that a sorted batch stops at a shard that stays away for a whole ti
 ## Tests
 
 `LongBatchTest` has a batch five times the memory, a hundred batches beside other requests, a cluster and a shard that are away, an interrupt, and 50,000 changes to one row behind a failure.
+All but the last were seen to fail on the old client. On real processes, the 600,000 changes are now all written.

@@ -58,3 +58,10 @@ The cores waited for the host for 270, 45 and 7 s in the old build's runs, and f
 
 The losses had two likely causes. The old path flushed the next call before it woke the callers whose answers had made room for it, and the new one did not. And one client's writes made 1.9 to 2.3 context switches each, against 1.4.
 Now a turn sends first, and a `Gathering` tells callers that a lane will not leave yet, so that they leave their mail without a wake.
+
+**Those two changes have not been timed.** So gets from many threads may still be slower than they were, and the next benchmark should begin there.
+
+## Checks
+
+`RequestMachineTest` gives one write 20,000 random lives, and compares its stamp, table and reported effect with a record of its copies. `RealThreadsTest` is for the races that a simulation cannot show.
+The planted bug `retry-renumbered` is still caught, at its first seed.
