@@ -73,3 +73,6 @@ The data model's load in `drill chaos` still takes its own monotonic clock for t
 ## Tests
 
 `ExpiringLoadTest.whatBefallsTheDrillsOwnMachineIsNoViolation` has the three mishaps, and each failed without the fix. `andItExcusesNoMoreThanItExplains` makes the limit 8 s too short or too long beyond what each explains, and all six are caught.
+
+On real processes, the sleep, the gain of 15% and both steps now pass, and `own_clock` gives 20.0, 8.2, 20.0 and 8.0 s for them.
+The planted `expiry-by-wall-clock`, `hide-by-wall-clock`, `time-by-wall-clock` and `horizons-forgotten-in-files` are still caught, by the simulation.

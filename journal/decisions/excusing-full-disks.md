@@ -17,4 +17,4 @@ A refusal is excused only while some such set has a full node and leaves under t
 
 **What it still excuses.** A refusal does not say which server made it, so one server that is away keeps the excuse open for all. Faults that keep changing which members of the catalog are away do the same. The times are generous, since a false alarm on a busy machine would teach people to ignore the judge. The gets of the model's load and of the side loads are excused when their writes are.
 
-**Tests.** `RoomWatchTest`. Its cases of room that has come back, and of nodes that were away long ago, are refusals that the old rule excused.
+**Tests.** `RoomWatchTest`. Its cases of room that has come back, and of nodes that were away long ago, are refusals that the old rule excused. The two times were chosen, and not measured: no storm on real processes has yet been made to fill disks under this judge.
