@@ -84,7 +84,7 @@ public record FromHBase(Connection hbase, TableName source, RefloatClient refloa
       copyLive(splits);
       return;
     }
-    refloat.admin().run(OperationRequest.createTable(target, families, splits, Granularity.MILLIS));
+    refloat.admin().run(createTable(target, families, splits, Granularity.ANY_MILLIS));
     try (BulkLoad load = refloat.beginBulkLoad(target)) {
       load.commit(
           ranges(splits).parallelStream().flatMap(it -> stage(it, load.id()).stream()).toList());

@@ -34,6 +34,7 @@ import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.client.Result;
 import org.apache.hadoop.hbase.client.RetriesExhaustedWithDetailsException;
 import org.apache.hadoop.hbase.client.Row;
+import org.apache.hadoop.hbase.client.RowMutations;
 import org.apache.hadoop.hbase.client.Scan;
 import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.filter.BinaryComparator;
@@ -59,6 +60,11 @@ class TableTest {
         .isInstanceOf(NoSuchColumnFamilyException.class);
     assertThatThrownBy(() -> table.put(new Put(ROW).addColumn(MISSING, Q, Q)))
         .isInstanceOf(NoSuchColumnFamilyException.class);
+    assertThatThrownBy(
+            () -> table.mutateRow(RowMutations.of(List.of(new Delete(ROW).addFamily(MISSING)))))
+        .isInstanceOfSatisfying(
+            RetriesExhaustedWithDetailsException.class,
+            it -> assertThat(it.getCause(0)).isInstanceOf(NoSuchColumnFamilyException.class));
     assertThatThrownBy(() -> table.put(new Put(ROW))).isInstanceOf(IllegalArgumentException.class);
     cluster.connection.getAdmin().disableTable(table.getName());
     assertThatThrownBy(() -> table.get(new Get(ROW))).isInstanceOf(TableNotEnabledException.class);

@@ -19,7 +19,7 @@ final class Background {
               .build());
 
   interface Work<T extends @Nullable Object> {
-    T call() throws Exception;
+    @Nullable T call() throws Exception;
   }
 
   private Background() {}

@@ -91,6 +91,12 @@ public final class Descriptors {
     if (table.getColumnFamilyCount() == 0) {
       throw new DoNotRetryIOException("Table should have at least one column family.");
     }
+    if (table.getRegionReplication() < 1) {
+      throw new DoNotRetryIOException("a table's REGION_REPLICATION must be at least 1");
+    }
+    refuseIf(
+        table.getValue("hbase.server.keyvalue.maxsize") != null,
+        "a table's own limit on the size of cells");
     List<Family> families = new ArrayList<>();
     for (ColumnFamilyDescriptor family : table.getColumnFamilies()) {
       families.add(familyOf(family));

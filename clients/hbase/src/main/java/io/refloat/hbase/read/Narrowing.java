@@ -202,8 +202,9 @@ final class Narrowing {
       return false;
     }
     NavigableSet<byte[]> columns = scan.getFamilyMap().get(filter.getFamily());
-    return columns == null || columns.isEmpty()
-        ? !scan.hasFamilies() || scan.getFamilyMap().containsKey(filter.getFamily())
-        : columns.contains(filter.getQualifier());
+    if (columns != null && !columns.isEmpty()) {
+      return columns.contains(filter.getQualifier());
+    }
+    return !scan.hasFamilies() || scan.getFamilyMap().containsKey(filter.getFamily());
   }
 }

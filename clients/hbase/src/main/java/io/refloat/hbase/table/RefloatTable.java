@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.apache.hadoop.conf.Configuration;
-import org.apache.hadoop.hbase.CompareOperator;
 import org.apache.hadoop.hbase.DoNotRetryIOException;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
@@ -32,18 +31,15 @@ import org.apache.hadoop.hbase.client.ResultScanner;
 import org.apache.hadoop.hbase.client.Row;
 import org.apache.hadoop.hbase.client.RowMutations;
 import org.apache.hadoop.hbase.client.Scan;
-import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.client.coprocessor.Batch;
-import org.apache.hadoop.hbase.filter.CompareFilter;
-import org.apache.hadoop.hbase.filter.Filter;
 import org.apache.hadoop.hbase.ipc.CoprocessorRpcChannel;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.jspecify.annotations.Nullable;
 
 /** Unlike HBase's own, it is safe to share. */
 @SuppressWarnings("deprecation")
-final class RefloatTable implements Table {
+final class RefloatTable implements TableWithOlderChecks {
   private final Connection connection;
   private final TableCalls table;
   private volatile TableOptions options;
@@ -152,12 +148,14 @@ final class RefloatTable implements Table {
 
   @Override
   public Result mutateRow(RowMutations mutations) throws IOException {
-    return calls().await(Actions.mutateRow(options.validation().check(mutations)));
+    return (Result) asBatch(mutations);
   }
 
   @Override
   public CheckAndMutateResult checkAndMutate(CheckAndMutate request) throws IOException {
-    return calls().await(Actions.checkAndMutate(options.validation().check(request)));
+    return request.getAction() instanceof RowMutations
+        ? (CheckAndMutateResult) asBatch(request)
+        : calls().await(Actions.checkAndMutate(options.validation().check(request)));
   }
 
   @Override
@@ -167,42 +165,6 @@ final class RefloatTable implements Table {
         ? List.of(checkAndMutate(requests.get(0)))
         : Arrays.asList(
             Arrays.copyOf(all(requests), requests.size(), CheckAndMutateResult[].class));
-  }
-
-  @Override
-  public boolean checkAndMutate(
-      byte[] row,
-      byte[] family,
-      byte[] qualifier,
-      CompareOperator operator,
-      byte[] value,
-      RowMutations then)
-      throws IOException {
-    var request = CheckAndMutate.newBuilder(row).ifMatches(family, qualifier, operator, value);
-    return checkAndMutate(request.build(then)).isSuccess();
-  }
-
-  @Override
-  public boolean checkAndMutate(
-      byte[] row,
-      byte[] family,
-      byte[] qualifier,
-      CompareFilter.CompareOp operator,
-      byte[] value,
-      RowMutations then)
-      throws IOException {
-    return checkAndMutate(
-        row, family, qualifier, CompareOperator.valueOf(operator.name()), value, then);
-  }
-
-  @Override
-  public CheckAndMutateBuilder checkAndMutate(byte[] row, byte[] family) {
-    return new BlockingCheck(this, new CheckParts(row, family));
-  }
-
-  @Override
-  public CheckAndMutateWithFilterBuilder checkAndMutate(byte[] row, Filter filter) {
-    return new BlockingCheck(this, new CheckParts(row, filter));
   }
 
   @Override
@@ -314,6 +276,11 @@ final class RefloatTable implements Table {
       throw new DoNotRetryIOException("an increment or an append needs at least one column");
     }
     return calls().await(Actions.mutate(delta));
+  }
+
+  /** HBase sends RowMutations as a batch, so they fail with a batch's exception. */
+  private Object asBatch(Row action) throws IOException {
+    return all(List.of(options.validation().check(action)))[0];
   }
 
   private Object[] all(List<? extends Row> actions) throws IOException {

@@ -1,6 +1,5 @@
 package io.refloat.hbase.admin;
 
-import static org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder.newBuilder;
 import static org.apache.hadoop.hbase.util.Bytes.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -94,7 +93,7 @@ class AdminTest {
   @Test
   void aDescriptorComesBackAsItWasGiven() throws IOException {
     ColumnFamilyDescriptor family =
-        newBuilder(F)
+        ColumnFamilyDescriptorBuilder.newBuilder(F)
             .setMaxVersions(3)
             .setTimeToLive(86_400)
             .setBlocksize(4_096)
@@ -135,12 +134,15 @@ class AdminTest {
   @Test
   void familiesAreAddedChangedAndDeletedWithHBasesRefusals() throws IOException {
     TableName table = create("families");
-    admin.addColumnFamily(table, newBuilder(toBytes("g")).setBlocksize(1_024).build());
-    admin.modifyColumnFamily(table, newBuilder(toBytes("g")).setMaxVersions(2).build());
+    admin.addColumnFamily(
+        table, ColumnFamilyDescriptorBuilder.newBuilder(toBytes("g")).setBlocksize(1_024).build());
+    admin.modifyColumnFamily(
+        table, ColumnFamilyDescriptorBuilder.newBuilder(toBytes("g")).setMaxVersions(2).build());
     admin.deleteColumnFamily(table, F);
 
     assertThat(admin.getDescriptor(table).getColumnFamilies())
-        .containsExactly(newBuilder(toBytes("g")).setMaxVersions(2).build());
+        .containsExactly(
+            ColumnFamilyDescriptorBuilder.newBuilder(toBytes("g")).setMaxVersions(2).build());
     assertThatThrownBy(() -> admin.deleteColumnFamily(table, F))
         .isInstanceOf(InvalidFamilyOperationException.class);
     assertThatThrownBy(() -> admin.deleteColumnFamily(table, toBytes("g")))
@@ -148,7 +150,10 @@ class AdminTest {
     assertThatThrownBy(
             () ->
                 admin.addColumnFamily(
-                    table, newBuilder(F).setKeepDeletedCells(KeepDeletedCells.TRUE).build()))
+                    table,
+                    ColumnFamilyDescriptorBuilder.newBuilder(F)
+                        .setKeepDeletedCells(KeepDeletedCells.TRUE)
+                        .build()))
         .hasMessageContaining("KEEP_DELETED_CELLS");
   }
 
