@@ -6,8 +6,18 @@ import static io.refloat.hbase.HBaseApiCluster.Q;
 import static io.refloat.hbase.HBaseApiCluster.key;
 import static org.apache.hadoop.hbase.util.Bytes.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import org.apache.hadoop.hbase.CellUtil;
+import org.apache.hadoop.hbase.filter.FilterList;
+import org.apache.hadoop.hbase.filter.ColumnRangeFilter;
+import org.apache.hadoop.hbase.filter.ColumnPaginationFilter;
+import org.apache.hadoop.hbase.filter.ColumnPrefixFilter;
+import org.apache.hadoop.hbase.filter.WhileMatchFilter;
+import org.apache.hadoop.hbase.filter.RowFilter;
+import org.apache.hadoop.hbase.filter.RegexStringComparator;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -131,6 +141,32 @@ class ScannerTest {
 
     assertThat(found.keys()).containsExactly(8_765);
     assertThat(found.metrics().countOfRowsScanned).hasValue(1);
+  }
+
+  /** HBase 2.6.4 gives this answer. */
+  @Test
+  void aCellBeforeOneRangeLetsAnotherSeekPastWhatAFilterWouldCount() throws IOException {
+    for (String qualifier : List.of("a", "n", "p", "pa")) {
+      table.put(new Put(key(1)).addColumn(F, toBytes(qualifier), Q));
+    }
+    var filters =
+        new FilterList(
+            new ColumnRangeFilter(toBytes("n"), true, Q, true),
+            new ColumnPaginationFilter(1, 1),
+            new ColumnPrefixFilter(toBytes("p")));
+
+    assertThat(scan(new Scan().setFilter(filters)).cells())
+        .extracting(it -> Bytes.toString(CellUtil.cloneQualifier(it)))
+        .containsExactly("pa");
+  }
+
+  @Test
+  void aScanThatAFlushWouldEmptyInHBaseIsRefused() throws IOException {
+    putRows(30);
+    Scan scan = new Scan().addColumn(F, Q).setFilter(new WhileMatchFilter(new RowFilter(CompareOperator.EQUAL, new RegexStringComparator("^00000"))));
+
+    assertThatThrownBy(() -> scan(scan)).hasMessageContaining("rejects the start key");
+    assertThat(scan(scan.withStartRow(toBytes("00000"))).keys()).hasSize(10);
   }
 
   private void putRows(int count) throws IOException {

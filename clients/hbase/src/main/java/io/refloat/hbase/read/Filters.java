@@ -34,9 +34,15 @@ final class Filters {
     }
   }
 
+  /** The filter, and all within it. */
+  static Stream<Filter> allIn(@Nullable Filter filter) {
+    return filter == null
+        ? Stream.empty()
+        : Stream.concat(Stream.of(filter), childrenOf(filter).stream().flatMap(Filters::allIn));
+  }
+
   static boolean anyIn(@Nullable Filter filter, Predicate<Filter> test) {
-    return filter != null
-        && (test.test(filter) || childrenOf(filter).stream().anyMatch(it -> anyIn(it, test)));
+    return filter != null && allIn(filter).anyMatch(test);
   }
 
   /** The filters that must all pass, in the order in which they are asked. */

@@ -125,8 +125,14 @@ final class Narrowing {
         || !Arrays.equals(first.get().toByteArray(), new KeyOnlyFilter().toByteArray());
   }
 
-  /** A range hides cells only from the filters after it, so only one that comes first is used. */
+  /**
+   * A range hides cells only from the filters after it, so only one that comes first is used. And a
+   * cell before it lets a later range seek, past cells that a filter between them would count.
+   */
   private static Cells selectQualifiers(Cells all, List<Filter> filters, Scan scan) {
+    if (filters.stream().dropWhile(Narrowing::isRange).anyMatch(Narrowing::isRange)) {
+      return all;
+    }
     Optional<RowRange> range = filters.stream().findFirst().flatMap(Narrowing::qualifiersOf);
     Cells cells = range.map(it -> all.qualifiersBetween(it.start(), it.end())).orElse(all);
     List<Filter> rest = filters.subList(range.isPresent() ? 1 : 0, filters.size());
@@ -137,6 +143,10 @@ final class Narrowing {
     return columns > 0 && columns <= Integer.MAX_VALUE
         ? cells.versions(1).firstCellsOfEachFamily((int) columns)
         : cells;
+  }
+
+  private static boolean isRange(Filter filter) {
+    return filter instanceof ColumnPrefixFilter || filter instanceof ColumnRangeFilter;
   }
 
   /** Empty unless the filter is a range that holds some qualifier, and that servers take. */

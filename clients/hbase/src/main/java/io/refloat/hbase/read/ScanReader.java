@@ -24,6 +24,7 @@ public final class ScanReader {
   private final PageSeries pages;
   private final WideRows wideRows;
   private final @Nullable FilterWalk walk;
+  private final StartKeyTrap trap;
   private final ResultQueue results;
   private final ScanCounts counts;
 
@@ -44,6 +45,7 @@ public final class ScanReader {
     FetchPlan plan = FetchPlan.of(scan);
     Table rows = table.pinned();
     walk = plan.needsWalk() ? new FilterWalk(scan) : null;
+    trap = new StartKeyTrap(scan);
     results = new ResultQueue(scan);
     wideRows = new WideRows(rows, scan, walk);
     counts = new ScanCounts(scan);
@@ -113,6 +115,7 @@ public final class ScanReader {
     List<Cell> cells = KeyValues.of(wideRows.release(piece, endsRow));
     if (walk != null) {
       cells = walk.pass(cells, endsRow);
+      trap.check(piece.key(), !cells.isEmpty());
     }
     boolean isReturned = results.add(cells, endsRow);
     counts.passed(cells, endsRow, isReturned);

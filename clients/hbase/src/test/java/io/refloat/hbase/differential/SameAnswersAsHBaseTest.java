@@ -84,7 +84,7 @@ class SameAnswersAsHBaseTest {
         .as("%d differences", both.differences.size())
         .isEmpty();
     assertThat(both.withCells).as("answers with cells").isGreaterThan(both.asked / 3);
-    assertThat(both.failedInHBase).as("requests that HBase failed").isLessThan(both.asked / 30);
+    assertThat(both.unanswered).as("requests that HBase failed or we refused").isLessThan(both.asked / 30);
   }
 
   private static final class BothStores {
@@ -94,7 +94,7 @@ class SameAnswersAsHBaseTest {
     final List<String> differences = new ArrayList<>();
     int asked;
     int withCells;
-    int failedInHBase;
+    int unanswered;
 
     BothStores(TableName name) throws IOException {
       theirs = create(hbase.connection, name);
@@ -108,8 +108,8 @@ class SameAnswersAsHBaseTest {
       String actual =
           ++asked % 2 == 0 ? Answers.from(ours, request) : Answers.from(oursAsync, request);
       withCells += expected.contains("@") ? 1 : 0;
-      if (expected.startsWith(Answers.FAILED)) {
-        failedInHBase++;
+      if (expected.startsWith(Answers.FAILED) || actual.contains("Refloat does not support")) {
+        unanswered++;
       } else if (!expected.equals(actual)) {
         differences.add(
             "%n%s%nHBase:%n%s%nRefloat:%n%s%n".formatted(describe(request), expected, actual));
