@@ -61,7 +61,9 @@ That write depends on what was read being unchanged, and begins again otherwise.
 HBase applies a row's mutations at one instant, where timestamps decide and not their order. Our changes go in order, so deletes are sent last.
 A delete of "the newest version" of a column that has none becomes, in HBase, a marker at the present time, which hides a put beside it. That case needs the read too.
 
-Stamping such writes by the client's clock would have been simpler. But a clock that is five seconds ahead would then hide the next five seconds' puts, so servers stamp them, unless the column already reaches into the future.
+Stamping such writes by the client's clock would have been simpler. But a clock that is five seconds ahead would then hide the next five seconds' puts, so servers stamp them.
+A server tells only the newest version's timestamp. So if an increment with a range of time lands beneath a version in the future, the timestamp in its answer is the client's estimate.
+We first stored that estimate, to make the answer exact, and a `DependentColumnFilter` then saw two timestamps in one write.
 
 ## Timeouts
 
@@ -72,6 +74,38 @@ So a shorter timeout is timed here, and abandons its writes. A longer one uses a
 
 Pieces are passed on as they come, unless the table's families were created in another order than that of their names, or the filter defers one. Then the row is held, up to HBase's own limit of 1 GB.
 Reading such a row family by family would have bounded memory, but given each family its own instant.
+
+## What comparing found
+
+`SameAnswersAsHBaseTest` makes about 4,000 requests for each seed, of a real HBase and of both our APIs. The prototype's test, which was written apart from this code, makes 9,000. Each found what the other did not.
+
+| found by | fault | cure |
+|---|---|---|
+| a plain test | `FuzzyRowFilter` found nothing. In a JVM that does not open `java.nio`, HBase's own class turns its wildcards into fixed bytes. Its servers always open that, and applications need not. Both differential runs of the prototype had the flag | `MendedFuzzyFilter` matches keys itself, and keeps HBase's hints |
+| ours | `mutateRow` returned no cells, since `Result.create(cells, true)` drops them | The flag is set afterwards |
+| ours | We took any timestamp that a server had picked for a sign of the present time. But servers also pick one above a version in the future | Only those within the clocks' tolerance count |
+| ours | In reverse, a `MultiRowRangeFilter` passes fewer rows when it is shown those between its ranges | It narrows only forward scans |
+| the prototype's | In the list range, pagination, prefix, a cell before the range makes HBase ask the prefix for a hint, which skips a cell that the pagination would count. Leaving that cell out changed the answer | No narrowing if a range follows a filter that counts |
+| the prototype's | A scan that names columns shows its filter the start key, row or not, once the family has a file. A `WhileMatchFilter` can end there, so HBase finds nothing after a flush, and rows before | Refused. To copy it would return nothing in silence |
+
+The last two were one request each in 108,000, so more of their kind are likely. Both depend on what a filter is shown but does not pass.
+The filters' code is that of the caller's HBase jar, and `PrefixFilter` and `FilterList` changed between 2.6.0 and 2.6.4. So the test needs one release on both sides.
+
+A wrong guess cost the test's first run twenty minutes: HBase's client retries a filter that throws, for as long as its default settings allow.
+
+## HBase's own tests
+
+We ran 180 of HBase's client tests, in 13 classes, as published, with a stand-in for its mini cluster. 150 pass. The aim was 160, which needs features that we refuse.
+
+| tests | why they fail |
+|---|---|
+| 7 `testMultiRowMutation*`, and 4 `testDuplicate*` of appends and increments | They need coprocessors. The four also need more of the mini cluster |
+| `testFilterAcrossMultipleRegions`, `testGetClosestRowBefore`, `testGetRegionsInRange` | They call helpers that the stand-in lacks |
+| `testCacheOnWriteEvictOnClose`, `testNonCachedGetRegionLocation`, `testModifyTableWithMemstoreData`, `testDeleteCFWithMemstoreData` | They look inside a region server or its files |
+| `testVersions`, `testDuplicateVersions`, `testDeletes`, `testDeletesWithReverseScan` | They expect versions past the limit to come back, as before a compaction |
+| `testRawScanRespectsVersions`, `testCellUtilTypeMethods`, `testKeepDeletedCells`, `testFilterAllRecords`, `testIncrementWithTtlTags` | Refused: raw scans, `KEEP_DELETED_CELLS`, `hbase:meta`, a cell's TTL |
+| `testCellSizeLimit`, `testCellSizeNoLimit` | Refused: a table's own limit on cells, and a value over 10 MB |
+| `testScanMetrics` | A scan counts one region |
 
 ## The build
 

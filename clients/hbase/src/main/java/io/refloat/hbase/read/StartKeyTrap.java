@@ -25,7 +25,8 @@ final class StartKeyTrap {
             && scan.includeStartRow()
             && !scan.getFamilyMap().values().stream().allMatch(FetchPlan::isWholeFamily);
     if (showsStartKey) {
-      for (Filter until : Filters.allIn(scan.getFilter()).filter(WhileMatchFilter.class::isInstance).toList()) {
+      for (Filter until :
+          Filters.allIn(scan.getFilter()).filter(WhileMatchFilter.class::isInstance).toList()) {
         isSet |= rejectsStart(Filters.copyOf(until));
       }
     }
@@ -42,6 +43,7 @@ final class StartKeyTrap {
   }
 
   private boolean rejectsStart(Filter until) throws IOException {
-    return until.filterRowKey(KeyValues.of(start, new byte[0], ByteString.EMPTY, 0, ByteString.EMPTY));
+    return until.filterRowKey(
+        KeyValues.of(start, new byte[0], ByteString.EMPTY, 0, ByteString.EMPTY));
   }
 }

@@ -84,7 +84,9 @@ class SameAnswersAsHBaseTest {
         .as("%d differences", both.differences.size())
         .isEmpty();
     assertThat(both.withCells).as("answers with cells").isGreaterThan(both.asked / 3);
-    assertThat(both.unanswered).as("requests that HBase failed or we refused").isLessThan(both.asked / 30);
+    assertThat(both.unanswered)
+        .as("requests that HBase failed or we refused")
+        .isLessThan(both.asked / 30);
   }
 
   private static final class BothStores {
