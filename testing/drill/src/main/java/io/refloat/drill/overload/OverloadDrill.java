@@ -4,6 +4,7 @@ import static io.refloat.drill.stage.Units.millis;
 import static io.refloat.drill.stage.Units.ratio;
 import static io.refloat.drill.stage.Units.seconds;
 
+import io.refloat.drill.history.Brownout;
 import io.refloat.client.ClientOptions;
 import io.refloat.client.RefloatClient;
 import io.refloat.drill.Drill;
@@ -65,6 +66,12 @@ public record OverloadDrill(
       return new Timeline(history, moved(usual, ahead), moved(overloaded, ahead), AFTERWARDS);
     }
 
+    Brownout brownout(History busy, History quiet, long quietAhead) {
+      var watched = new Window(overloaded.from(), overloaded.to() + AFTERWARDS.toNanos());
+      return Brownout.of(busy, watched, call -> call.due() > overloaded.to())
+          .plus(Brownout.of(quiet, moved(watched, quietAhead), _ -> true));
+    }
+
     private static Window moved(Window window, long nanos) {
       return new Window(window.from() + nanos, window.to() + nanos);
     }
@@ -92,7 +99,9 @@ public record OverloadDrill(
       long quietAhead = System.nanoTime() - busy.now() - ofQuiet.clockOffset();
       Timeline flooded = phases.of(ofBusy.history(), 0);
       Timeline other = phases.of(ofQuiet.history(), quietAhead);
-      var figures = figures(plan, phases, flooded, other, servers.size(), split.ofCluster());
+      Brownout brownout = phases.brownout(ofBusy.history(), ofQuiet.history(), quietAhead);
+      var figures =
+          figures(plan, phases, flooded, other, brownout, servers.size(), split.ofCluster());
       figures.misses().forEach(run.violations()::add);
       return new Findings(ofBusy.acknowledgedWrites() + ofQuiet.writes(), figures);
     } finally {
@@ -108,7 +117,7 @@ public record OverloadDrill(
   }
 
   private OverloadFigures figures(
-      LoadPlan plan, Phases phases, Timeline flooded, Timeline other, int evicted, int processors) {
+      LoadPlan plan, Phases phases, Timeline flooded, Timeline other, Brownout brownout, int evicted, int processors) {
     double perWrite = 1 + 1.0 / plan.writesPerRead();
     long couldDo = Math.round(phases.capacity() * perWrite * seconds(length));
     long failed = flooded.overloaded.failed();
@@ -120,6 +129,8 @@ public record OverloadDrill(
         ratio(overloadedP99.toNanos(), usualP99.toNanos()),
         normalAgain(flooded, other),
         evicted,
+        brownout.seconds(),
+        brownout.watchedSeconds(),
         failed == 0 ? 1 : ratio(phases.hinted(), failed),
         other.overloaded.failed(),
         flooded.answeredByTenth().mapToObj(it -> ratio(10 * it, couldDo)).toList(),

@@ -13,6 +13,8 @@ import java.util.List;
  *     taken while the busy table is offered half of the capacity
  * @param normalAgainS from the end of the overload until both tables had, for three seconds on end,
  *     no failure and at most twice their usual p99
+ * @param brownoutS of the {@code brownoutWatchedS} from the start of the overload. The quiet table
+ *     is well-behaved throughout, and the busy one again from the end of the overload
  * @param refusedEarlyRatio of the busy table's requests that failed, those that were refused at
  *     once and with a hint, rather than left to time out
  * @param clusterProcessors that the nodes had to themselves; zero if they shared them with the load
@@ -23,6 +25,8 @@ public record OverloadFigures(
     double otherTableP99Ratio,
     double normalAgainS,
     long healthyEvicted,
+    int brownoutS,
+    int brownoutWatchedS,
     double refusedEarlyRatio,
     long otherTableFailed,
     List<Double> goodputRatioByTenth,

@@ -1,5 +1,6 @@
 package io.refloat.drill.rackloss;
 
+import io.refloat.drill.history.Brownout;
 import io.refloat.drill.history.Call;
 import io.refloat.drill.history.Latencies;
 import io.refloat.drill.history.RowRange;
@@ -20,6 +21,7 @@ import java.util.function.Predicate;
  * @param sinceReturn the requests that were due from then on, until the next loss was prepared
  * @param untilAllAnswered from the fault until every request due in the blackout was answered
  * @param longestWaits of each client, in nanoseconds, from the fault until the return
+ * @param brownout from the fault until the return
  * @param seconds as {@link Aftermath} takes them
  */
 record Experience(
@@ -30,6 +32,7 @@ record Experience(
     Latencies sinceReturn,
     Duration untilAllAnswered,
     List<Long> longestWaits,
+    Brownout brownout,
     List<Latencies> seconds) {
   static final Duration SAMPLE = Duration.ofSeconds(2);
 
@@ -57,7 +60,16 @@ record Experience(
         sums.get(4),
         blackout.sinceFault(team.max("the last answer", lastAnswer(own, window))),
         team.gather("the clients' waits", Long.class, strike.waits().longestNanos()),
+        brownoutOf(team, own, new Window(window.from(), returnNanos)),
         team.sum("each second", Aftermath.secondsOf(own.history(), window, returnNanos)));
+  }
+
+  private static Brownout brownoutOf(Team team, LoadReport own, Window away)
+      throws InterruptedException {
+    List<Brownout> ofMember = List.of(Brownout.of(own.history(), away, _ -> true));
+    return team.gather("the brownout", Brownout.class, ofMember).stream()
+        .reduce(Brownout::plus)
+        .orElseThrow();
   }
 
   private static long lastAnswer(LoadReport own, Window blackout) {

@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  * @param unflushedBytes as the lost servers counted it, just before the fault
  * @param unsplitBytes the part of their logs that they had not split ahead by then
  * @param slowestServerFromDetectionS the same for one server's shards, from its own detection
+ * @param brownoutS of the {@code brownoutWatchedS} from the fault until the rack was brought back
  * @param backlogAbsorbedS from the fault until every request due in the blackout was answered
  * @param longestWaitS of any client of the live load
  * @param liveWritesPerS what was really acknowledged in the last seconds before the fault
@@ -56,6 +57,8 @@ public record RackLossFigures(
     double bystanderP99Ms,
     double bystanderLongestMs,
     long healthyEvicted,
+    int brownoutS,
+    int brownoutWatchedS,
     double backlogAbsorbedS,
     double longestWaitS,
     long liveWritesPerS,
@@ -295,6 +298,8 @@ public record RackLossFigures(
         millis(load.bystanders().percentile(99)),
         millis(load.bystanders().longest()),
         seen.healthyEvicted(),
+        load.brownout().seconds(),
+        load.brownout().watchedSeconds(),
         seconds(load.untilAllAnswered()),
         waits.mostS(),
         Units.perSecond(writes.count() - writes.failed(), Experience.SAMPLE),

@@ -27,6 +27,9 @@ class StoreDrillsTest {
   void aRackThatHeldTheCoordinatorComesBack() throws IOException {
     JsonNode result = pass("drill rack-loss --shape tiny --with-coordinator");
     assertThat(result.get("lost_nodes").asText()).contains("coordinator", "catalog", "file-node");
+    assertThat(result.get("brownout_watched_s").asInt()).isPositive();
+    assertThat(result.get("brownout_s").asInt())
+        .isBetween(0, result.get("brownout_watched_s").asInt());
   }
 
   @Test
