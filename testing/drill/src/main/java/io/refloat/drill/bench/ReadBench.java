@@ -1,6 +1,7 @@
 package io.refloat.drill.bench;
 
 import io.refloat.drill.WaitTimes;
+import io.refloat.drill.stage.CpuTime;
 import io.refloat.localcluster.LocalCluster;
 import io.refloat.storage.FencedLog;
 import io.refloat.storage.FileReader;

@@ -3,6 +3,7 @@ package io.refloat.drill.bench;
 import io.refloat.drill.Drill;
 import io.refloat.drill.DrillRun;
 import io.refloat.drill.WaitTimes;
+import io.refloat.drill.stage.CpuTime;
 import io.refloat.drill.stage.StorageClients;
 import io.refloat.localcluster.ClusterShape;
 import io.refloat.localcluster.LocalCluster;

@@ -19,7 +19,9 @@ public record Brownout(List<Tally> watched) {
 
   /** The requests of one second, and those of them that failed or were slow. */
   public record Tally(long due, long bad) {
-    /** An open loop always has some due. If none is recorded, it fell behind and never sent them. */
+    /**
+     * An open loop always has some due. If none is recorded, it fell behind and never sent them.
+     */
     boolean isBrownedOut() {
       return due == 0 || 100 * bad > TOLERATED_PERCENT * due;
     }

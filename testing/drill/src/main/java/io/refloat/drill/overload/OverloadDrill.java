@@ -4,12 +4,12 @@ import static io.refloat.drill.stage.Units.millis;
 import static io.refloat.drill.stage.Units.ratio;
 import static io.refloat.drill.stage.Units.seconds;
 
-import io.refloat.drill.history.Brownout;
 import io.refloat.client.ClientOptions;
 import io.refloat.client.RefloatClient;
 import io.refloat.drill.Drill;
 import io.refloat.drill.DrillRun;
 import io.refloat.drill.capacity.Capacity;
+import io.refloat.drill.history.Brownout;
 import io.refloat.drill.history.History;
 import io.refloat.drill.history.Latencies;
 import io.refloat.drill.history.Window;
@@ -117,7 +117,13 @@ public record OverloadDrill(
   }
 
   private OverloadFigures figures(
-      LoadPlan plan, Phases phases, Timeline flooded, Timeline other, Brownout brownout, int evicted, int processors) {
+      LoadPlan plan,
+      Phases phases,
+      Timeline flooded,
+      Timeline other,
+      Brownout brownout,
+      int evicted,
+      int processors) {
     double perWrite = 1 + 1.0 / plan.writesPerRead();
     long couldDo = Math.round(phases.capacity() * perWrite * seconds(length));
     long failed = flooded.overloaded.failed();

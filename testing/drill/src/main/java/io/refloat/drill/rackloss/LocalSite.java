@@ -7,6 +7,7 @@ import io.refloat.drill.rackloss.RackLossDrill.Event;
 import io.refloat.drill.rackloss.RackLossPlan.CoordinatorFate;
 import io.refloat.drill.rackloss.RackLossPlan.Fault;
 import io.refloat.drill.rackloss.RackLossPlan.Loss;
+import io.refloat.drill.stage.CpuPerWrite;
 import io.refloat.drill.stage.Leaders;
 import io.refloat.drill.stage.Session;
 import io.refloat.drill.stage.Stage;
@@ -143,6 +144,11 @@ final class LocalSite implements Site {
   @Override
   public Optional<Usage> usage() {
     return Optional.of(Usage.of(stage));
+  }
+
+  @Override
+  public Supplier<Optional<CpuPerWrite>> meterWrites() {
+    return CpuPerWrite.fromNow(stage);
   }
 
   @Override

@@ -16,6 +16,7 @@ import io.refloat.drill.rackloss.Fall.Victim;
 import io.refloat.drill.rackloss.RackLossPlan.Loss;
 import io.refloat.drill.rackloss.Recoveries.Times;
 import io.refloat.drill.rackloss.Recoveries.Work;
+import io.refloat.drill.stage.CpuPerWrite;
 import io.refloat.drill.stage.Effort;
 import io.refloat.drill.stage.Units;
 import io.refloat.drill.stage.Usage;
@@ -40,6 +41,7 @@ import org.jspecify.annotations.Nullable;
  * @param liveWritesPerS what was really acknowledged in the last seconds before the fault
  * @param p99BeforeMs of all requests, in the last seconds before the fault
  * @param p99AfterMs the same, in the last seconds before the rack was brought back
+ * @param cpuMicrosPerWrite in the end of the warm-up; known only of a local cluster
  * @param firstReads of one row from the log in each orphan, sent the moment that it was back
  * @param serversBefore what the live load cost the survivors, in the warm-up
  * @param coordinators each that was active, from the warm-up until the end of the blackout
@@ -64,6 +66,7 @@ public record RackLossFigures(
     long liveWritesPerS,
     double p99BeforeMs,
     double p99AfterMs,
+    @Nullable CpuPerWrite cpuMicrosPerWrite,
     Phases phases,
     List<Milestone> timeline,
     LongestWaits clientsLongestWaits,
@@ -305,6 +308,7 @@ public record RackLossFigures(
         Units.perSecond(writes.count() - writes.failed(), Experience.SAMPLE),
         millis(load.before().percentile(99)),
         millis(load.after().percentile(99)),
+        seen.strike().cost().orElse(null),
         Phases.of(blackout),
         Milestone.timeline(seen.strike(), load),
         waits,

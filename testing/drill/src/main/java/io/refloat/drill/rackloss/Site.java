@@ -1,5 +1,6 @@
 package io.refloat.drill.rackloss;
 
+import io.refloat.drill.stage.CpuPerWrite;
 import io.refloat.drill.stage.Session;
 import io.refloat.drill.stage.Usage;
 import io.refloat.protocol.Address;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Supplier;
 
 /** All that differs between a fault that the drill causes and one for which it waits. */
 interface Site {
@@ -26,6 +28,11 @@ interface Site {
 
   /** What all nodes have spent so far, if their processes are within reach. */
   Optional<Usage> usage();
+
+  /** The result gives what a write has cost from now on, if the processes are within reach. */
+  default Supplier<Optional<CpuPerWrite>> meterWrites() {
+    return Optional::empty;
+  }
 
   /**
    * Puts the leaders where the loss needs them, and lets {@code warmUp} pass if any had to move.

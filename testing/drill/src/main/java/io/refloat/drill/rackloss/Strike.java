@@ -8,6 +8,7 @@ import io.refloat.drill.members.Team;
 import io.refloat.drill.rackloss.RackLossDrill.Event;
 import io.refloat.drill.rackloss.RackLossFigures.Phases;
 import io.refloat.drill.rackloss.Recoveries.Work;
+import io.refloat.drill.stage.CpuPerWrite;
 import io.refloat.drill.stage.Effort;
 import io.refloat.drill.stage.Session;
 import io.refloat.drill.stage.Usage;
@@ -21,6 +22,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * The live load's warm-up, the fault, and the measuring of its blackout. Each member probes its
@@ -44,12 +46,14 @@ final class Strike {
    *
    * @param waits of this member's clients, from just before the fault
    * @param calm the survivors' work before the fault
+   * @param cost of a write, from the rehearsal to the end of the warm-up
    * @param spent by the survivors, from just before the fault until just after the blackout
    */
   record Result(
       List<Duration> rehearsals,
       ClientWaits waits,
       Effort calm,
+      Optional<CpuPerWrite> cost,
       Blackout blackout,
       Optional<Long> electionNanos,
       Optional<Usage> spent) {}
@@ -78,7 +82,9 @@ final class Strike {
       run.pass(warmUp.dividedBy(3), "live traffic before the probe's rehearsal");
       List<Duration> rehearsals = prober.rehearse(doomed, survivors);
       List<InspectReply> early = session.inspector().survey(surveyed);
+      Supplier<Optional<CpuPerWrite>> meter = site.meterWrites();
       run.pass(warmUp.minus(warmUp.dividedBy(3)), "live traffic before the fault");
+      Optional<CpuPerWrite> cost = meter.get();
 
       site.placeLeaders(warmUp);
       List<Probe> probes = prober.makeProbes(doomed);
@@ -93,7 +99,7 @@ final class Strike {
       List<Fall> own = awaitBack(probes, site.lose(probes));
       Optional<Usage> spent = site.spentSinceFault();
       Blackout blackout = blackoutOf(own, before, coordinators);
-      return new Result(rehearsals, waits, calm, blackout, site.electionNanos(), spent);
+      return new Result(rehearsals, waits, calm, cost, blackout, site.electionNanos(), spent);
     }
   }
 

@@ -63,6 +63,11 @@ public enum Shape {
     return this == EIGHTIETH || this == TWENTIETH || this == FULL;
   }
 
+  /** The live load at which each of its servers has as many writes as one of Tidewell's. */
+  public int tidewellsWritesPerSecond() {
+    return Math.toIntExact((long) FULL.writesPerSecond * servers / FULL.servers);
+  }
+
   public int servers() {
     return servers;
   }

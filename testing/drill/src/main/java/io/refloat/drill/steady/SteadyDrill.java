@@ -14,6 +14,7 @@ import io.refloat.drill.load.LoadReport;
 import io.refloat.drill.load.Shares;
 import io.refloat.drill.load.Skew;
 import io.refloat.drill.load.Writers;
+import io.refloat.drill.stage.CpuPerWrite;
 import io.refloat.drill.stage.Stage;
 import io.refloat.drill.stage.Usage;
 import io.refloat.drill.steady.SteadyPlan.Part;
@@ -27,6 +28,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * Measures writes with no fault, and then checks every one. At {@code small} the writes that go as
@@ -47,17 +49,23 @@ public final class SteadyDrill implements Drill {
   /** A timed fill, and the rates of the last rounds of its warm-up, which should be level. */
   record FlatOut(Usage usage, List<Long> warmUpRates) {}
 
+  private record OpenLoop(Window window, long writesPerS, Optional<CpuPerWrite> cost) {}
+
   @Override
   public Findings run(DrillRun run) throws Exception {
     LocalCluster cluster =
         run.startCluster(run.shapeOr(plan.shape()::cluster), plan.options().after(Tuning.DEFAULTS));
-    LoadPlan load = plan.shape().load(run.seed());
+    LoadPlan load =
+        plan.shape()
+            .load(run.seed())
+            .withClients(plan.clients())
+            .withWritesPerSecond(plan.writesPerSecond());
     try (var stage = new Stage(run, cluster, load)) {
       var rows = new NewRows(stage, load);
       Optional<Footprint> heap = ifPlanned(run, Part.HEAP, rows::weigh);
       Optional<FlatOut> batched = ifPlanned(run, Part.BATCHED, () -> rows.time(Writers.BATCHED));
       Optional<FlatOut> single = ifPlanned(run, Part.SINGLE, () -> rows.time(SINGLE));
-      Optional<Window> traffic = ifPlanned(run, Part.LATENCY, () -> sendTraffic(run, stage));
+      Optional<OpenLoop> traffic = ifPlanned(run, Part.LATENCY, () -> sendTraffic(run, stage));
 
       LoadReport report = stage.verify();
       Optional<Usage> cost = batched.map(FlatOut::usage);
@@ -70,8 +78,11 @@ public final class SteadyDrill implements Drill {
               single.map(it -> it.usage().writesPerSecond()).orElse(null),
               single.map(it -> it.usage().writesPerCpuSecond()).orElse(null),
               traffic.map(_ -> load.writesPerSecond()).orElse(null),
-              traffic.map(it -> p99(report, it, Call.Kind::writes)).orElse(null),
-              traffic.map(it -> p99(report, it, Call.Kind.GET::equals)).orElse(null),
+              traffic.map(OpenLoop::writesPerS).orElse(null),
+              load.clients(),
+              traffic.flatMap(OpenLoop::cost).orElse(null),
+              traffic.map(it -> p99(report, it.window(), Call.Kind::writes)).orElse(null),
+              traffic.map(it -> p99(report, it.window(), Call.Kind.GET::equals)).orElse(null),
               heap.map(it -> ratio(it.heapBytes(), it.unflushedEdits())).orElse(null),
               heap.map(it -> ratio(it.countedBytes(), it.unflushedEdits())).orElse(null),
               load.rowBytes(),
@@ -91,12 +102,17 @@ public final class SteadyDrill implements Drill {
     return Optional.of(measure.call());
   }
 
-  private Window sendTraffic(DrillRun run, Stage stage) throws InterruptedException {
+  private OpenLoop sendTraffic(DrillRun run, Stage stage) throws InterruptedException {
     stage.load().startTraffic();
     run.pass(plan.warmUp(), "warming up on open-loop traffic");
     long from = stage.load().now();
+    Usage before = Usage.of(stage);
+    Supplier<Optional<CpuPerWrite>> meter = CpuPerWrite.fromNow(stage);
     run.pass(plan.length(), "open-loop traffic");
-    return new Window(from, stage.load().now());
+    return new OpenLoop(
+        new Window(from, stage.load().now()),
+        Usage.of(stage).minus(before).writesPerSecond(),
+        meter.get());
   }
 
   private static double p99(LoadReport report, Window window, Predicate<Call.Kind> chosen) {

@@ -1,5 +1,6 @@
 package io.refloat.drill.steady;
 
+import io.refloat.drill.stage.CpuPerWrite;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param writesPerS from 32 threads, 1,000 rows at a time, like the next two
  * @param diskBytesPerClientByte all copies of the log, and the flushes and compactions meanwhile
  * @param singleWritesPerS from 64 threads, one row at a time
+ * @param openLoopAcknowledgedPerS if it is less than what was offered, the cluster fell behind
+ * @param cpuMicrosPerWrite of the open-loop traffic
  * @param heapBytesPerUnflushedEdit the growth of the servers' live heaps, retry memory included
  * @param countedBytesPerUnflushedEdit what the servers reckon for their memory tables
  */
@@ -20,6 +23,9 @@ public record SteadyFigures(
     @Nullable Long singleWritesPerS,
     @Nullable Long singleWritesPerCpuS,
     @Nullable Integer openLoopWritesPerS,
+    @Nullable Long openLoopAcknowledgedPerS,
+    int clients,
+    @Nullable CpuPerWrite cpuMicrosPerWrite,
     @Nullable Double writeP99Ms,
     @Nullable Double readP99Ms,
     @Nullable Double heapBytesPerUnflushedEdit,

@@ -8,7 +8,7 @@ import io.refloat.client.RefloatClient;
 import io.refloat.drill.Drill;
 import io.refloat.drill.Drill.Findings;
 import io.refloat.drill.DrillRun;
-import io.refloat.drill.bench.CpuTime;
+import io.refloat.drill.stage.CpuTime;
 import io.refloat.environment.AddOns;
 import io.refloat.localcluster.ClusterShape;
 import io.refloat.localcluster.Jvm;

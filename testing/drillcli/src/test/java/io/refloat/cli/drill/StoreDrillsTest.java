@@ -27,6 +27,10 @@ class StoreDrillsTest {
   void aRackThatHeldTheCoordinatorComesBack() throws IOException {
     JsonNode result = pass("drill rack-loss --shape tiny --with-coordinator");
     assertThat(result.get("lost_nodes").asText()).contains("coordinator", "catalog", "file-node");
+    assertThat(result.get("cpu_micros_per_write").fieldNames())
+        .toIterable()
+        .containsExactly("clients", "servers", "file_nodes", "control");
+    assertThat(result.get("cpu_micros_per_write")).allMatch(micros -> micros.asDouble() > 0);
     assertThat(result.get("brownout_watched_s").asInt()).isPositive();
     assertThat(result.get("brownout_s").asInt())
         .isBetween(0, result.get("brownout_watched_s").asInt());
@@ -86,8 +90,9 @@ class StoreDrillsTest {
 
   @Test
   void steadyLoadIsAllAccountedFor() throws IOException {
-    assertThat(pass("drill steady --shape tiny --measure 1s").get("writes_per_s").asLong())
-        .isPositive();
+    JsonNode result = pass("drill steady --shape tiny --measure 1s");
+    assertThat(result.get("writes_per_s").asLong()).isPositive();
+    assertThat(result.has("cpu_micros_per_write")).isTrue();
   }
 
   @Test

@@ -1,4 +1,4 @@
-package io.refloat.drill.bench;
+package io.refloat.drill.stage;
 
 import io.refloat.localcluster.LocalCluster;
 import io.refloat.localcluster.Node;
@@ -27,11 +27,11 @@ public record CpuTime(Duration client, Map<Role, Duration> byRole) {
     return new CpuTime(client.minus(earlier.client), spent);
   }
 
-  long clientMicrosFor(long calls) {
+  public long clientMicrosFor(long calls) {
     return client.dividedBy(Math.max(calls, 1)).toNanos() / 1_000;
   }
 
-  long nodesMicrosFor(long calls) {
+  public long nodesMicrosFor(long calls) {
     Duration nodes = byRole.values().stream().reduce(Duration.ZERO, Duration::plus);
     return nodes.dividedBy(Math.max(calls, 1)).toNanos() / 1_000;
   }
