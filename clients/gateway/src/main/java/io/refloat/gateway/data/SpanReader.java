@@ -199,6 +199,8 @@ final class SpanReader {
       paidBytes += bytes;
     } catch (RuntimeException e) {
       refusal = e;
+      // Its call's thread may not run for a while, and nobody has paid for these rows.
+      lastPage = null;
       throw e;
     }
   }
