@@ -34,12 +34,12 @@ public final class HBaseBenchmark {
           logs.toAbsolutePath(),
           Files.readString(Path.of("/proc/loadavg")).split(" ")[0]);
       HBaseCluster cluster = HBaseCluster.start(options, new ServerLogs(logs));
-      List<TrackedRegion> regions =
-          SampleTable.create(cluster.connection(), options.servers() * options.regions());
+      int regions = options.servers() * options.regions();
       if (options.recover()) {
-        new RecoveryMeasurement(cluster, regions).run(options);
+        new RecoveryMeasurement(cluster, SampleTable.create(cluster.connection(), regions))
+            .run(options);
       } else {
-        RequestWorkload.run(new HBaseRequests(cluster.connection()));
+        RequestWorkload.run(HBaseRequests.onNewTable(cluster.connection(), regions));
       }
       return 0;
     } catch (Throwable e) {

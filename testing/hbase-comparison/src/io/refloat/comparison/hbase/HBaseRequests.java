@@ -16,8 +16,14 @@ import org.apache.hadoop.hbase.client.Result;
 import org.apache.hadoop.hbase.client.ResultScanner;
 import org.apache.hadoop.hbase.client.Scan;
 
-/** HBase's side of {@link RequestWorkload}, with its default durability, which does not sync. */
-record HBaseRequests(Connection connection) implements RequestTarget {
+/** {@link RequestWorkload} through HBase's API. HBase's default durability does not sync. */
+public record HBaseRequests(Connection connection) implements RequestTarget {
+  /** Creates the workload's table. */
+  public static HBaseRequests onNewTable(Connection connection, int regions) throws Exception {
+    SampleTable.create(connection, regions);
+    return new HBaseRequests(connection);
+  }
+
   @Override
   public void put(int first, int count) throws IOException {
     List<Put> puts =
@@ -36,12 +42,8 @@ record HBaseRequests(Connection connection) implements RequestTarget {
   }
 
   @Override
-  public int scan(int row) throws IOException {
-    Scan scan =
-        new Scan()
-            .withStartRow(RequestWorkload.key(row))
-            .setLimit(RequestWorkload.SCAN_ROWS)
-            .setCaching(RequestWorkload.SCAN_ROWS);
+  public int scan(int row, int limit) throws IOException {
+    Scan scan = new Scan().withStartRow(RequestWorkload.key(row)).setLimit(limit).setCaching(limit);
     int rows = 0;
     try (ResultScanner scanner = connection.getTable(TABLE).getScanner(scan)) {
       for (Result result : scanner) {

@@ -12,9 +12,6 @@ public interface RequestTarget {
 
   byte[] get(int row) throws IOException;
 
-  /**
-   * Reads up to {@link RequestWorkload#SCAN_ROWS} rows from this one on, checks each, and returns
-   * their number.
-   */
-  int scan(int row) throws IOException;
+  /** Reads up to {@code limit} rows from this one on, checks each, and returns their number. */
+  int scan(int row, int limit) throws IOException;
 }

@@ -16,7 +16,6 @@ import java.util.stream.Stream;
  */
 public final class RequestWorkload {
   public static final int SHARDS = 100;
-  public static final int SCAN_ROWS = 50;
   private static final int BATCH_ROWS = 1000;
   private static final int ROWS = Integer.parseInt(System.getenv().getOrDefault("ROWS", "2000000"));
   private static final int SECONDS =
@@ -35,15 +34,9 @@ public final class RequestWorkload {
     load(store);
     time("get64", 64, 1, row -> check(key(row), store.get(row)));
     time("get1", 1, 1, row -> check(key(row), store.get(row)));
-    time(
-        "scan50",
-        64,
-        1,
-        row -> {
-          if (store.scan(row) < SCAN_ROWS && row % SHARDS < SHARDS - 1) {
-            throw new AssertionError("short scan");
-          }
-        });
+    time("scan50", 64, 1, row -> scan(store, row, 50));
+    int halfAShard = ROWS / SHARDS / 2;
+    time("scanLong", 8, halfAShard, row -> scan(store, row, halfAShard));
     time("put64", 64, 1, row -> store.put(row, 1));
     time("batch", 32, BATCH_ROWS, row -> store.put(row, BATCH_ROWS));
   }
@@ -59,6 +52,12 @@ public final class RequestWorkload {
   public static void check(byte[] key, byte[] value) {
     if (!Arrays.equals(value, value(SampleRows.rowOf(key)))) {
       throw new AssertionError("wrong value");
+    }
+  }
+
+  private static void scan(RequestTarget store, int row, int limit) throws IOException {
+    if (store.scan(row, limit) < limit && row % SHARDS < SHARDS - 1) {
+      throw new AssertionError("short scan");
     }
   }
 
