@@ -48,12 +48,12 @@ refloat put greetings row f:q 'grüß dich' >/dev/null
 refloat drill simulation --help >/dev/null || fail "it has no drills"
 
 # HBase's jars, with their old protobuf, come first.
+hbase=$root/clients/hbase/target/hbase
 sed 's/import com.google/import io.refloat.shaded.com.google/' "$root/examples/Hello.java" >Hello.java
 coordinators=$(refloat cluster up | sed -n 's/^Clients connect to //p')
 [[ $("$JAVA_HOME/bin/java" --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow \
-  -cp "$root/clients/gateway/target/clients/hbase/*:$shaded_client" Hello.java "$coordinators") == *'host-2 0.12'* ]] ||
+  -cp "$hbase/lib/*:$shaded_client" Hello.java "$coordinators") == *'host-2 0.12'* ]] ||
   fail "the shaded client does not work beside HBase's"
-hbase=$root/clients/hbase/target/hbase
 [[ $("$hbase/java" -cp "$hbase:$hbase/lib/*:$hbase_api" "$root/examples/HelloHBase.java" "$coordinators") == *'host-2 0.12'* ]] ||
   fail "an HBase program does not run on Java 17 with our jar"
 refloat cluster down >/dev/null

@@ -1,6 +1,6 @@
 # `bigtable-hbase` drops an empty bound of a range of columns
 
-Id: CN30. Status: open.
+Id: CN30. Status: gone, since [the gateway now refuses that library](../decisions/no-hbase-adapter.md). What follows tells of the time before.
 
 Found by: an independent test of the clients at `c383f078`, which compared random requests through `bigtable-hbase` 2.15.6 with HBase 2.6.4.
 

@@ -1,6 +1,6 @@
 # `bigtable-hbase` loses ranges of rows and pages
 
-Id: CN25, BG3. Status: one of six requests is now refused, and the rest are open.
+Id: CN25, BG3. Status: gone, since [the gateway now refuses that library](../decisions/no-hbase-adapter.md). What follows tells of the time before.
 
 Found by: an independent test of the clients at `c383f078`, which compared requests through `bigtable-hbase` 2.15.6 with HBase 2.6.4.
 

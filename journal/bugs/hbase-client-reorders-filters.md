@@ -1,6 +1,6 @@
 # HBase's filters were applied in another order than HBase's
 
-Id: CN16, GW6, CN24. Status: fixed where a gateway can tell.
+Id: CN16, GW6, CN24. Status: gone, since [the gateway now refuses that library](../decisions/no-hbase-adapter.md). What follows tells of the time before.
 
 Found by: an independent test of the clients at `2e3b458a`, which compared 132 requests with HBase 2.6.4.
 

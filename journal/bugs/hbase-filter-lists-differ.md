@@ -1,6 +1,6 @@
 # Some of HBase's lists of filters get other answers than in HBase
 
-Id: BH4. Status: fixed, except where HBase departs from its filters' stated meaning.
+Id: BH4. Status: gone, since [the gateway now refuses that library](../decisions/no-hbase-adapter.md). What follows tells of the time before.
 
 Found by: an independent test of the gateway at `28b0d752`, against HBase 2.6.4.
 

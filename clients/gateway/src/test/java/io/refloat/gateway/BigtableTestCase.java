@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.bigtable.v2.BigtableGrpc;
-import com.google.bigtable.v2.MutateRowRequest;
 import com.google.cloud.bigtable.admin.v2.models.CreateTableRequest;
 import com.google.cloud.bigtable.admin.v2.models.ModifyColumnFamiliesRequest;
 import com.google.cloud.bigtable.data.v2.BigtableDataClient;
@@ -27,8 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives each test a new table with the families g and f, made in that order, and two shards. */
 abstract class BigtableTestCase {
-  static final String HBASE = "bigtable-hbase/2.15.6";
-
   private static final AtomicInteger TABLES = new AtomicInteger();
 
   final GatewayCluster cluster = GatewayCluster.shared();
@@ -73,25 +70,6 @@ abstract class BigtableTestCase {
     } finally {
       channel.shutdownNow();
     }
-  }
-
-  void putAsHBase(String row, long micros, String value) {
-    var request =
-        MutateRowRequest.newBuilder()
-            .setTableName(GatewayCluster.resource(name))
-            .setRowKey(bytes(row));
-    request
-        .addMutationsBuilder()
-        .getSetCellBuilder()
-        .setFamilyName("f")
-        .setColumnQualifier(bytes("q"))
-        .setTimestampMicros(micros)
-        .setValue(bytes(value));
-    as(
-        HBASE,
-        stub -> {
-          var _ = stub.mutateRow(request.build());
-        });
   }
 
   static Mutation set(String family, String qualifier, long micros, String value) {

@@ -65,14 +65,18 @@ abstract class GranularityTestCase extends BigtableTestCase {
     assertThat(read("r")).containsExactly("f:q@" + FUTURE + "=a");
   }
 
-  /** HBase's API shows and takes only milliseconds. */
+  /** A caller may know only milliseconds. */
   private void assertAPutAtTheMillisecondShownReplaces(Consumer<String> write) {
     for (String row : List.of("a", "b", "c", "d", "e")) {
       write.accept(row);
       long micros = data.readRow(table, row).getCells().getFirst().getTimestamp();
 
       for (String value : List.of("new", "newer")) {
-        putAsHBase(row, micros / 1_000 * 1_000, value);
+        long shown = micros / 1_000 * 1_000;
+        cluster
+            .direct
+            .table(name)
+            .write(RowChange.of(row).putInPlaceOfAny("f", bytes("q"), shown, bytes(value)));
 
         assertThat(read(row)).containsExactly("f:q@" + micros + "=" + value);
       }

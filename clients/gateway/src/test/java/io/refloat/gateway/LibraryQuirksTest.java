@@ -3,96 +3,47 @@ package io.refloat.gateway;
 import static com.google.cloud.bigtable.data.v2.models.Filters.FILTERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.bigtable.v2.CheckAndMutateRowRequest;
+import com.google.bigtable.v2.MutateRowRequest;
 import com.google.bigtable.v2.ReadRowsRequest;
 import com.google.bigtable.v2.RowRange;
 import com.google.bigtable.v2.RowSet;
-import com.google.cloud.bigtable.admin.v2.models.ModifyColumnFamiliesRequest;
 import com.google.cloud.bigtable.data.v2.models.Filters.Filter;
-import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.refloat.client.OperationRequest;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What client libraries alter in a request, or misread in an answer. */
 class LibraryQuirksTest extends BigtableTestCase {
-  @Test
-  void aComparisonWhoseBoundTheHBaseLibraryHasDroppedIsRefused() {
-    Filter values = FILTERS.value().range();
-    for (Filter filter :
-        List.of(
-            values,
-            FILTERS.condition(values).then(FILTERS.pass()),
-            FILTERS.qualifier().rangeWithinFamily("f"))) {
-      var check =
-          CheckAndMutateRowRequest.newBuilder()
-              .setTableName(GatewayCluster.resource(name))
-              .setRowKey(bytes("r"))
-              .setPredicateFilter(filter.toProto());
-      check.addTrueMutationsBuilder().getDeleteFromRowBuilder();
-
-      assertFails(Status.Code.INVALID_ARGUMENT, "empty", () -> progressOfAScan(HBASE, filter));
-      assertFails(
-          Status.Code.INVALID_ARGUMENT,
-          "empty",
-          () ->
-              as(
-                  HBASE,
-                  stub -> {
-                    var _ = stub.checkAndMutateRow(check.build());
-                  }));
-      progressOfAScan("plain", filter);
-    }
-  }
-
-  @Test
-  void soIsAPutWhoseTimestampItHasLowered() {
-    assertFails(
-        Status.Code.INVALID_ARGUMENT,
-        "timestamp",
-        () -> putAsHBase("r", Long.MAX_VALUE / 1_000 * 1_000, "v"));
-  }
-
-  @Test
-  void soIsAFilterThatItSendsForTwoDifferentRequests() {
-    Filter keys =
-        FILTERS.chain().filter(FILTERS.limit().cellsPerColumn(1)).filter(FILTERS.value().strip());
-
-    assertFails(Status.Code.INVALID_ARGUMENT, "KeyOnlyFilter", () -> progressOfAScan(HBASE, keys));
-    progressOfAScan(HBASE, FILTERS.value().strip());
-  }
-
-  @Test
-  void aFamilysRangeOfTimeLeavesInThoseWithSimilarNames() {
-    String ranged = "a.-" + "b".repeat(60);
-    List<String> others = List.of("a", "ax", "a.", ranged + "c");
-    var filter = FILTERS.interleave();
-    for (String family : Iterables.concat(others, List.of(ranged))) {
-      cluster.admin.modifyFamilies(ModifyColumnFamiliesRequest.of(name).addFamily(family));
-      write("r", set(family, "q", 0, "v"));
-      filter.filter(FILTERS.family().exactMatch(family));
-    }
-    Filter range =
-        FILTERS
-            .chain()
-            .filter(FILTERS.family().exactMatch(ranged))
-            .filter(FILTERS.timestamp().range().startClosed(5_000L));
-    var request =
-        ReadRowsRequest.newBuilder()
+  @ParameterizedTest
+  @ValueSource(strings = {"hbase-2.3.6,bigtable-hbase/2.15.6", "bigtable-1.12.0,hbase-1.4.10"})
+  void theAdapterForHBaseIsRefusedAndChangesNothing(String agent) {
+    write("r", set("f", "q", 0, "v"));
+    var delete =
+        MutateRowRequest.newBuilder()
             .setTableName(GatewayCluster.resource(name))
-            .setRows(RowSet.newBuilder().addRowKeys(bytes("r")))
-            .setFilter(FILTERS.chain().filter(filter).filter(range).toProto())
-            .build();
+            .setRowKey(bytes("r"));
+    delete.addMutationsBuilder().getDeleteFromRowBuilder();
 
-    as(
-        HBASE,
-        stub ->
-            assertThat(stub.readRows(request).next().getChunksList())
-                .extracting(it -> it.getFamilyName().getValue())
-                .containsExactlyInAnyOrderElementsOf(others));
+    assertFails(
+        Status.Code.FAILED_PRECONDITION,
+        "clients/hbase",
+        () -> progressOfAScan(agent, FILTERS.pass()));
+    assertFails(
+        Status.Code.FAILED_PRECONDITION,
+        "clients/hbase",
+        () ->
+            as(
+                agent,
+                stub -> {
+                  var _ = stub.mutateRow(delete.build());
+                }));
+
+    assertThat(read("r")).containsExactly("f:q@0=v");
   }
 
   /** Node's client decodes them. */

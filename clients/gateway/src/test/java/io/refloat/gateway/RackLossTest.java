@@ -35,7 +35,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 /**
- * Three clients are each ten rows into a scan that no buffer could hold, and in the middle of a
+ * Two clients are each ten rows into a scan that no buffer could hold, and in the middle of a
  * stream of puts and increments, when a rack falls silent. Row n has the key {@code n%10-n}, and
  * its first digit chooses its shard, so the scan and the writes have every shard still before them.
  */
@@ -73,9 +73,7 @@ class RackLossTest {
   void noClientNoticesMoreThanADelay() throws Exception {
     var struck = new AtomicBoolean();
     var writing = CompletableFuture.supplyAsync(() -> write(struck), Thread.ofPlatform()::start);
-    try (var hbase = ForeignClient.hbase(cluster.address(), "rack-loss", "" + ROWS);
-        var node = ForeignClient.node(cluster.address(), "rack-loss", "" + ROWS)) {
-      hbase.awaitLine("scanning");
+    try (var node = ForeignClient.node(cluster.address(), "rack-loss", "" + ROWS)) {
       node.awaitLine("scanning");
       Iterator<Row> scan = beginScan(cluster.data());
 
@@ -84,12 +82,10 @@ class RackLossTest {
       assertHostsALaterShardOfEachTable(rack);
       cluster.local.pause(rack);
       struck.set(true);
-      hbase.tellToGoOn();
       node.tellToGoOn();
 
       finishScan(scan);
       var expected = new TreeMap<String, List<ByteString>>();
-      expectWrites("hbase", Integer.parseInt(hbase.awaitLine("wrote")), expected);
       expectWrites("node", Integer.parseInt(node.awaitLine("wrote")), expected);
       expectWrites("java", writing.join(), expected);
       assertThat(written()).isEqualTo(expected);

@@ -133,6 +133,7 @@ public final class CallDispatcher {
       long start = environment.nanos();
       try (request) {
         call.checkAlive();
+        call.library().checkServed();
         handler.handle(
             StrictParser.parse(prototype, request.bytes(), request.held()), call, call::send);
         call.finish(Status.OK);

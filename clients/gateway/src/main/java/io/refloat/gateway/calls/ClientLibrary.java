@@ -1,46 +1,53 @@
 package io.refloat.gateway.calls;
 
+import static io.refloat.gateway.calls.CallStatuses.failure;
+
 import io.grpc.Metadata;
+import io.grpc.Status;
 import io.grpc.internal.GrpcUtil;
 import java.util.Objects;
 import java.util.regex.Pattern;
 
-/** What made a call, as far as that changes what its request means. Its user agent tells. */
-public enum ClientLibrary {
+/**
+ * What made a call, as its user agent tells. {@code bigtable-hbase} turns some of HBase's requests
+ * into other valid ones, so no answer to it can be trusted, and it is refused. See
+ * journal/decisions/no-hbase-adapter.md.
+ */
+enum ClientLibrary {
   /** One that speaks Bigtable's API as it is. */
   PLAIN,
-  /** Any of these, behind a proxy that has replaced the user agent. */
-  UNKNOWN,
-  /** HBase's API over Bigtable, which shows and takes only milliseconds. */
+  /** HBase's API over Bigtable. */
   HBASE,
-  /** The same before version 2.10, which sends a reversed scan as a forward one. */
-  HBASE_THAT_DROPS_REVERSAL;
-
-  /** A program with an old library adds this to its user agent, if it never reverses a scan. */
-  public static final String FORWARD_ONLY = "forward-scans-only";
+  /** Either, behind a proxy that has replaced the user agent. */
+  UNKNOWN;
 
   private static final Pattern ANY_GRPC = Pattern.compile("(?i)grpc|tonic|bigtable");
-  private static final Pattern ANY_HBASE = Pattern.compile("bigtable-hbase/|,hbase-\\d");
 
   /** The second form is how the versions 1.x name themselves. */
-  private static final Pattern OLD_HBASE =
-      Pattern.compile("bigtable-hbase/(1|2\\.\\d)\\.|,hbase-\\d");
+  private static final Pattern ANY_HBASE = Pattern.compile("bigtable-hbase/|,hbase-\\d");
 
   static ClientLibrary of(Metadata headers) {
     String agent = Objects.requireNonNullElse(headers.get(GrpcUtil.USER_AGENT_KEY), "");
-    if (!ANY_HBASE.matcher(agent).find()) {
-      return agent.isEmpty() || ANY_GRPC.matcher(agent).find() ? PLAIN : UNKNOWN;
+    if (ANY_HBASE.matcher(agent).find()) {
+      return HBASE;
     }
-    return OLD_HBASE.matcher(agent).find() && !agent.contains(FORWARD_ONLY)
-        ? HBASE_THAT_DROPS_REVERSAL
-        : HBASE;
+    return agent.isEmpty() || ANY_GRPC.matcher(agent).find() ? PLAIN : UNKNOWN;
   }
 
-  public boolean isHBase() {
-    return this == HBASE || this == HBASE_THAT_DROPS_REVERSAL;
-  }
-
-  public boolean mayBeHBase() {
-    return this != PLAIN;
+  /** Throws with a code after which no library tries again. */
+  void checkServed() {
+    switch (this) {
+      case PLAIN -> {}
+      case HBASE ->
+          throw failure(
+              Status.FAILED_PRECONDITION,
+              "bigtable-hbase alters requests, so Refloat does not serve it. Use refloat-hbase"
+                  + " (clients/hbase) in its place, as docs/using/from-hbase.md describes");
+      case UNKNOWN ->
+          throw failure(
+              Status.FAILED_PRECONDITION,
+              "the user agent names no gRPC library, so this may be bigtable-hbase, which Refloat"
+                  + " does not serve. Have your proxy pass the caller's user agent on");
+    }
   }
 }

@@ -118,7 +118,7 @@ public final class GatewayCall implements RemoteCaller {
     return caller;
   }
 
-  public ClientLibrary library() {
+  ClientLibrary library() {
     return library;
   }
 

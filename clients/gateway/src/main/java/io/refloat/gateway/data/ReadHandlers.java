@@ -16,7 +16,6 @@ import io.refloat.gateway.calls.CallMemory.Reservation;
 import io.refloat.gateway.calls.GatewayCall;
 import io.refloat.gateway.calls.ResourceNames;
 import io.refloat.gateway.filter.CompiledFilter;
-import io.refloat.gateway.filter.CompiledFilter.Repeats;
 import io.refloat.protocol.admin.ShardSize;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -53,27 +52,15 @@ public final class ReadHandlers {
       case REQUEST_STATS_FULL, UNRECOGNIZED ->
           throw unimplemented("the request_stats_view " + request.getRequestStatsView());
     }
-    HBaseScans.check(request, call.library());
     if (request.getRowsLimit() < 0) {
       throw invalid("rows_limit cannot be negative");
     }
     long limit = request.getRowsLimit() == 0 ? Long.MAX_VALUE : request.getRowsLimit();
     try (var meter = new CallFilterMeter(call)) {
-
-      MeantRead meant = HBaseScans.readAsMeant(request.getFilter(), call.library());
-      Repeats repeats = call.library().isHBase() ? Repeats.DROPPED : Repeats.KEPT;
-      var filter = new CompiledFilter(meant.filter(), repeats, meter);
+      var filter = new CompiledFilter(request.getFilter(), meter);
       table.needOnly(filter::needs);
       List<RowSpan> spans = RowSpan.allOf(request.getRows());
-      new RowStream(
-              table,
-              spans,
-              request.getReversed(),
-              filter,
-              meant::checkUnambiguous,
-              limit,
-              call,
-              new ChunkWriter(out))
+      new RowStream(table, spans, request.getReversed(), filter, limit, call, new ChunkWriter(out))
           .run();
     } catch (MissingFamilyException e) {
       throw notFound(e);

@@ -19,7 +19,6 @@ import java.util.stream.Stream;
 /** Bigtable's mutations of one row, as a change for the store. */
 final class RowMutations {
   private static final long SERVER_TIME = -1;
-  private static final long LAST_MILLISECOND = Long.MAX_VALUE / 1_000 * 1_000;
 
   /** A field of Mutation, and one of its values, that are newer than our generated classes. */
   private static final int TIMESTAMP_ORIGIN = 7;
@@ -155,16 +154,8 @@ final class RowMutations {
       change.put(family, qualifier, cell.getValue());
     } else if (isStampedByLibrary(mutation) && micros % 1_000 != 0) {
       change.putRounded(family, qualifier, micros, cell.getValue());
-    } else if (micros == LAST_MILLISECOND && call.library().mayBeHBase()) {
-      throw invalid(
-          "bigtable-hbase sends every timestamp from Long.MAX_VALUE / 1000 up as that one, so such versions would replace each other");
     } else {
-      switch (call.library()) {
-        case PLAIN -> change.put(family, qualifier, micros, cell.getValue());
-        case UNKNOWN -> change.putInPlace(family, qualifier, micros, cell.getValue());
-        case HBASE, HBASE_THAT_DROPS_REVERSAL ->
-            change.putInPlaceOfAny(family, qualifier, micros, cell.getValue());
-      }
+      change.put(family, qualifier, micros, cell.getValue());
     }
   }
 

@@ -16,7 +16,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 
 /**
  * Answers one ReadRows, in rounds. A round fetches the first page of each of the next few spans
@@ -30,7 +29,6 @@ final class RowStream {
 
   private final Table table;
   private final CompiledFilter filter;
-  private final Consumer<List<LabeledCell>> checkOfRow;
   private final GatewayCall call;
   private final ChunkWriter out;
   private final Deque<RowSpan> spans;
@@ -48,7 +46,6 @@ final class RowStream {
       List<RowSpan> spans,
       boolean reversed,
       CompiledFilter filter,
-      Consumer<List<LabeledCell>> checkOfRow,
       long limit,
       GatewayCall call,
       ChunkWriter out) {
@@ -56,7 +53,6 @@ final class RowStream {
     this.spans = new ArrayDeque<>(reversed ? spans.reversed() : spans);
     this.reversed = reversed;
     this.filter = filter;
-    this.checkOfRow = checkOfRow;
     this.selection = filter.pushdown().cells().requiringFamilies(filter.families());
     this.keys = filter.pushdown().keys();
     this.rowsLeft = limit;
@@ -145,7 +141,6 @@ final class RowStream {
       if (cells.isEmpty()) {
         rowsFilteredOut++;
       } else {
-        checkOfRow.accept(cells);
         rowsLeft--;
         out.write(row.key(), cells);
       }

@@ -11,7 +11,6 @@ import com.google.bigtable.v2.MutateRowsRequest;
 import com.google.bigtable.v2.MutateRowsResponse;
 import com.google.bigtable.v2.ReadModifyWriteRowRequest;
 import com.google.bigtable.v2.ReadModifyWriteRowResponse;
-import com.google.bigtable.v2.RowFilter;
 import com.google.protobuf.ByteString;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.Row;
@@ -88,7 +87,6 @@ public final class WriteHandlers {
       CheckAndMutateRowRequest request, GatewayCall call) {
     Table table = table(request.getTableName(), request.getAppProfileId(), call);
     ByteString key = request.getRowKey();
-    RowFilter meant = HBaseScans.predicateAsMeant(request.getPredicateFilter(), call.library());
     var ifTrue = new RowMutations(key, request.getTrueMutationsList(), call);
     var ifFalse = new RowMutations(key, request.getFalseMutationsList(), call);
     if (ifTrue.isEmpty() && ifFalse.isEmpty()) {
@@ -97,7 +95,7 @@ public final class WriteHandlers {
     // So that a mutation which is at fault is refused whichever way the predicate goes.
     List.of(ifTrue, ifFalse).forEach(RowMutations::toChange);
     try (var meter = new CallFilterMeter(call)) {
-      var predicate = new CompiledFilter(meant, meter);
+      var predicate = new CompiledFilter(request.getPredicateFilter(), meter);
 
       return transactions.run(
           table,

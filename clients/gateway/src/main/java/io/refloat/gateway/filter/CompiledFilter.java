@@ -26,14 +26,6 @@ public final class CompiledFilter {
 
   private final Set<String> families = new LinkedHashSet<>();
 
-  /**
-   * Of a cell that several branches of an interleave pass. Bigtable keeps them, and HBase has none.
-   */
-  public enum Repeats {
-    KEPT,
-    DROPPED
-  }
-
   /** One node of a filter. Its cells are in order, both before and after, and are not changed. */
   interface Stage {
     List<LabeledCell> apply(List<LabeledCell> cells, RowState row);
@@ -73,13 +65,8 @@ public final class CompiledFilter {
 
   /** Throws INVALID_ARGUMENT if Bigtable would. What it allocates here, it holds for good. */
   public CompiledFilter(RowFilter filter, FilterMeter meter) {
-    this(filter, Repeats.KEPT, meter);
-  }
-
-  public CompiledFilter(RowFilter filter, Repeats repeats, FilterMeter meter) {
-
     var patterns = new HashMap<String, ByteRegex>();
-    root = FilterCompiler.compile(filter, repeats, meter, families::add, patterns::put);
+    root = FilterCompiler.compile(filter, meter, families::add, patterns::put);
     use = new FamilyUse(filter, patterns);
     pushdown = PushdownPlanner.plan(filter);
   }

@@ -7,11 +7,9 @@ import com.google.bigtable.v2.RowFilter;
 import com.google.protobuf.ByteString;
 import io.refloat.filter.ByteRegex;
 import io.refloat.filter.FilterMeter;
-import io.refloat.gateway.filter.CompiledFilter.Repeats;
 import io.refloat.gateway.filter.CompiledFilter.Stage;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
@@ -29,7 +27,6 @@ final class FilterCompiler {
   private static final Stage PASS = (cells, _) -> cells;
   private static final Stage BLOCK = (_, _) -> List.of();
 
-  private final Repeats repeats;
   private final FilterMeter meter;
   private final Consumer<String> namedFamilies;
   private final BiConsumer<String, ByteRegex> familyPatterns;
@@ -38,25 +35,22 @@ final class FilterCompiler {
   private int labels;
 
   private FilterCompiler(
-      Repeats repeats,
       FilterMeter meter,
       Consumer<String> namedFamilies,
       BiConsumer<String, ByteRegex> familyPatterns) {
     this.familyPatterns = familyPatterns;
-    this.repeats = repeats;
     this.namedFamilies = namedFamilies;
     this.meter = meter;
   }
 
   static Stage compile(
       RowFilter filter,
-      Repeats repeats,
       FilterMeter meter,
       Consumer<String> namedFamilies,
       BiConsumer<String, ByteRegex> familyPatterns) {
     require(
         filter.getSerializedSize() <= MAX_BYTES, "a filter has at most " + MAX_BYTES + " bytes");
-    return new FilterCompiler(repeats, meter, namedFamilies, familyPatterns).stage(filter);
+    return new FilterCompiler(meter, namedFamilies, familyPatterns).stage(filter);
   }
 
   private Stage stage(RowFilter filter) {
@@ -130,23 +124,8 @@ final class FilterCompiler {
       var pooled = new ArrayList<LabeledCell>();
       stages.forEach(stage -> row.pool(pooled, stage.apply(cells, row)));
       row.sort(pooled);
-      return repeats == Repeats.KEPT ? pooled : withoutRepeats(pooled);
+      return pooled;
     };
-  }
-
-  /** As in HBase, a cell loses its value if any alternative that passes it strips it. */
-  private static List<LabeledCell> withoutRepeats(List<LabeledCell> sorted) {
-    var kept = new ArrayList<LabeledCell>();
-    for (LabeledCell cell : sorted) {
-      if (kept.isEmpty()
-          || LabeledCell.ORDER.compare(kept.getLast(), cell) != 0
-          || !Objects.equals(kept.getLast().label(), cell.label())) {
-        kept.add(cell);
-      } else if (cell.value().isEmpty()) {
-        kept.set(kept.size() - 1, cell);
-      }
-    }
-    return kept;
   }
 
   private Stage condition(RowFilter.Condition condition) {

@@ -11,7 +11,7 @@ import java.util.Comparator;
  */
 public record LabeledCell(
     String family, ByteString qualifier, long timestampMicros, ByteString value, String label) {
-  /** Bigtable leaves the order of families open. By name is what HBase's users expect. */
+  /** Bigtable leaves the order of families open. */
   static final Comparator<LabeledCell> ORDER =
       Comparator.comparing(LabeledCell::family)
           .thenComparing(LabeledCell::qualifier, ByteString.unsignedLexicographicalComparator())

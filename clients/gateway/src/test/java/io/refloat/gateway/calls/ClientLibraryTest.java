@@ -1,6 +1,7 @@
 package io.refloat.gateway.calls;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.grpc.Metadata;
 import io.grpc.internal.GrpcUtil;
@@ -11,14 +12,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ClientLibraryTest {
   @ParameterizedTest
   @ValueSource(strings = {"envoy", "nginx/1.27.0", "Go-http-client/2.0"})
-  void aProxysUserAgentGetsTheRefusalsForHBaseButNotItsRepairs(String agent) {
-    assertThat(libraryOf(agent).mayBeHBase()).isTrue();
-    assertThat(libraryOf(agent).isHBase()).isFalse();
+  void aProxysUserAgentIsRefusedSinceItMayHideTheAdapterForHBase(String agent) {
+    assertThatThrownBy(libraryOf(agent)::checkServed)
+        .hasMessageContaining("pass the caller's user agent on");
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"grpc-node-js/1.12.0", "cbt-go/v1 grpc-go/1.67.1", "tonic/0.12.3"})
-  void aPlainLibrarysGetsNeither(String agent) {
+  void aPlainLibrarysIsServed(String agent) {
     assertThat(libraryOf(agent)).isEqualTo(ClientLibrary.PLAIN);
   }
 

@@ -87,10 +87,9 @@ final class MachineUpCommand extends MachineSubcommand {
   private boolean coordinator;
 
   /**
-   * Off by default. It gains Cloud Bigtable's clients and HBase's API, and no speed. It is off
-   * because it is one more process, which Refloat's own client does not need. Turn it on for
-   * programs that use those. See journal/decisions/gateway-atomic-rows.md and
-   * journal/decisions/gateway-bounds.md.
+   * Off by default. It gains Cloud Bigtable's clients, and no speed. It is off because it is one
+   * more process, which Refloat's own client does not need. Turn it on for programs that use those.
+   * See journal/decisions/gateway-atomic-rows.md and journal/decisions/gateway-bounds.md.
    */
   @Option(names = "--gateway", description = "Run a gateway for Bigtable's clients, on port 7500.")
   private boolean gateway;
