@@ -14,9 +14,11 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hbase.UnknownRegionException;
 import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.AsyncAdmin;
 import org.apache.hadoop.hbase.client.Connection;
@@ -35,6 +37,15 @@ import org.jspecify.annotations.Nullable;
  * </ol>
  */
 public final class Admins implements InvocationHandler {
+  /** To these blocking methods an unknown region is an illegal argument, as programs expect. */
+  private static final Set<String> FIND_THEIR_REGION =
+      Set.of(
+          "flushRegion",
+          "compactRegion",
+          "majorCompactRegion",
+          "splitRegion",
+          "getCompactionStateForRegion");
+
   private record Signature(String name, List<Class<?>> parameters) {
     static Signature of(Method method) {
       return new Signature(
@@ -155,7 +166,18 @@ public final class Admins implements InvocationHandler {
         };
     return Future.class.isAssignableFrom(method.getReturnType())
         ? Background.run(work, callbacks)
-        : work.call();
+        : callNow(work, method);
+  }
+
+  private static @Nullable Object callNow(Background.Work<@Nullable Object> work, Method method)
+      throws Exception {
+    try {
+      return work.call();
+    } catch (UnknownRegionException e) {
+      throw FIND_THEIR_REGION.contains(method.getName())
+          ? new IllegalArgumentException("Invalid region: " + e.getMessage(), e)
+          : e;
+    }
   }
 
   private static Exception refusalOf(Method method) {

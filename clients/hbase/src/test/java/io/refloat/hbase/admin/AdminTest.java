@@ -38,6 +38,7 @@ import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.TableNotDisabledException;
 import org.apache.hadoop.hbase.TableNotEnabledException;
 import org.apache.hadoop.hbase.TableNotFoundException;
+import org.apache.hadoop.hbase.UnknownRegionException;
 import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.AsyncAdmin;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptor;
@@ -243,6 +244,20 @@ class AdminTest {
         admin.getRegions(table).stream().map(RegionInfo::getRegionName).toArray(byte[][]::new);
     admin.mergeRegionsAsync(names, false).get();
     assertThat(admin.getRegions(table)).hasSize(1);
+  }
+
+  /** HBase's Thrift server takes that to mean that the name is a table's. */
+  @Test
+  void anUnknownRegionIsAnIllegalArgumentWhereHBasesClientLooksItUp() {
+    byte[] unknown = toBytes("a_table");
+
+    assertThatThrownBy(() -> admin.majorCompactRegion(unknown))
+        .isInstanceOf(IllegalArgumentException.class);
+    assertThatThrownBy(() -> admin.flushRegion(unknown))
+        .isInstanceOf(IllegalArgumentException.class);
+    assertThatThrownBy(() -> admin.move(unknown)).isInstanceOf(UnknownRegionException.class);
+    assertThatThrownBy(() -> HBaseApiCluster.shared().async.getAdmin().flushRegion(unknown).join())
+        .hasCauseInstanceOf(UnknownRegionException.class);
   }
 
   @Test
