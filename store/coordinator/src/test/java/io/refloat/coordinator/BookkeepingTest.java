@@ -29,6 +29,7 @@ import io.refloat.procedure.state.Retention;
 import io.refloat.procedure.testing.Rig;
 import io.refloat.protocol.admin.SnapshotOrigin;
 import io.refloat.protocol.bulkload.RecordStagedFileRequest;
+import io.refloat.protocol.table.Attribute;
 import io.refloat.protocol.table.TableSchema;
 import io.refloat.storage.memory.MemoryStorage;
 import java.lang.management.ManagementFactory;
@@ -151,6 +152,19 @@ class BookkeepingTest {
     assertThat(snapshot("long").weight()).isEqualTo(snapshot("short").weight() + 2);
   }
 
+  /** Each has a copy of its own in the saved state, and in the heap of whoever reads that. */
+  @Test
+  void soDoATablesAttributes() {
+    var attribute = Attribute.newBuilder().setKey("k").setValue("x".repeat(200_000));
+    var schema = TableSchema.newBuilder().setId(7).setName("t");
+    schema.getSettingsBuilder().addAttributes(attribute);
+
+    addSnapshot("s", schema.build(), RowKeyRange.ALL);
+
+    long heapPerReference = 2 << 10;
+    assertThat(snapshot("s").weight() * heapPerReference).isGreaterThan(8 * 200_000);
+  }
+
   @Test
   void loadsAreRefusedFilesBeforeTheirKeysFillTheHeap() {
     var rows = new RowKeyRange(longKey(0), longKey(1));
@@ -173,7 +187,11 @@ class BookkeepingTest {
   }
 
   private void addSnapshot(String name, RowKeyRange... ranges) {
-    var schema = StateWire.schema(TableSchema.newBuilder().setId(7).setName("t").build());
+    addSnapshot(name, TableSchema.newBuilder().setId(7).setName("t").build(), ranges);
+  }
+
+  private void addSnapshot(String name, TableSchema table, RowKeyRange... ranges) {
+    var schema = StateWire.schema(table);
     change(
         new ClusterChange.SnapshotBegun(
             new SnapshotHead(

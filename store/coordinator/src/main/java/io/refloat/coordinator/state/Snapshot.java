@@ -22,8 +22,8 @@ public record Snapshot(
   /** The keys for which the memory of one reference has room. */
   private static final int KEY_BYTES_PER_REFERENCE = 1_536;
 
-  /** The same for its schema's returned ranges, which are copied several times for an image. */
-  private static final int RANGE_BYTES_PER_REFERENCE = 128;
+  /** The same for returned ranges and attributes, which are copied several times for an image. */
+  private static final int SCHEMA_BYTES_PER_REFERENCE = 128;
 
   /**
    * Kept up as it grows, so that asking costs nothing.
@@ -85,7 +85,7 @@ public record Snapshot(
         + totals.keyWeight()
         + WEIGHT_OF_HEAD
         + head.schema().families().size()
-        + ReturningRows.bytesOfRanges(head.schema()) / RANGE_BYTES_PER_REFERENCE
+        + (ReturningRows.bytesOfRanges(head.schema()) + head.schema().settings().bytes()) / SCHEMA_BYTES_PER_REFERENCE
         + parts.size();
   }
 
