@@ -8,7 +8,9 @@ import io.refloat.shard.edit.HorizonEdit;
 import io.refloat.shard.expiry.Horizons;
 import io.refloat.shard.file.SortedFile;
 import io.refloat.shard.file.WriteHistorySnapshot;
+import io.refloat.shard.model.Change;
 import io.refloat.shard.model.ChangeId;
+import io.refloat.shard.model.InvalidRequestException;
 import io.refloat.shard.model.KeyRange;
 import io.refloat.shard.model.Outcome;
 import io.refloat.shard.model.Schema;
@@ -84,9 +86,19 @@ final class WriteHistory {
     unfinished.reversed().forEach(this::add);
   }
 
-  /** As {@link DedupTable#recall}. */
-  @Nullable Outcome recall(ChangeId id) {
-    return retries.recall(id);
+  /** As {@link DedupTable#recall}. A change whose values were dropped counts as forgotten. */
+  @Nullable Outcome recall(Change change) {
+    Outcome known = retries.recall(change.id());
+    if (!(known instanceof Outcome.Applied applied)) {
+      return known;
+    }
+    if (!change.mayHaveHad(applied)) {
+      // Not a retry. A batch of such changes would get a reply far larger than was paid for.
+      throw new InvalidRequestException("the change has the number of a different change");
+    }
+    return applied.values().isEmpty() && change.readsValues()
+        ? new Outcome.Forgotten(Math.max(retries.horizon(), 0))
+        : applied;
   }
 
   /** As {@link DedupTable#admits}. */

@@ -236,11 +236,7 @@ final class WritePath {
         return CompletableFuture.completedFuture(new Outcome.NotServing());
       }
       check(change);
-      Outcome known = history.recall(change.id());
-      if (known instanceof Outcome.Applied applied && !change.mayHaveHad(applied)) {
-        // Not a retry. A batch of such changes would get a reply far larger than was paid for.
-        throw new InvalidRequestException("the change has the number of a different change");
-      }
+      Outcome known = history.recall(change);
       if (known instanceof Outcome.Decided) {
         noteValues(known, scope);
         // The first attempt may be in flight. It is durable once the newest edit is.

@@ -17,7 +17,10 @@ import io.refloat.shard.model.Mutation;
 import io.refloat.shard.model.Outcome;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RetryTest {
   private static final long STAMP = TestCluster.START_MICROS / 1000;
@@ -56,6 +59,36 @@ class RetryTest {
     shard.sync();
     assertThat(retry).isCompletedWithValue(counted(1L));
     assertThat(shard.log()).hasSize(1);
+  }
+
+  /** One request of the appending client is stuck elsewhere, so it finishes with none of these. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void returnedValuesThatFillTheMemoryCostNoOtherChangeItsOutcome(boolean flushes)
+      throws InterruptedException {
+    Change lost = addOne("r", 1, 0);
+    shard.write(lost);
+    shard.write("large", put("g:q", "x".repeat(200_000)));
+    List<Change> reads = IntStream.range(0, 200).mapToObj(RetryTest::appendAndRead).toList();
+    reads.forEach(shard::write);
+
+    shard = cluster.open(flushes ? shard.close() : shard.crash());
+
+    assertThat(shard.write(lost)).isEqualTo(counted(1L));
+    assertThat(shard.write(addOne("r", 2, 0))).as("one that never arrived").isEqualTo(counted(2L));
+    assertThat(shard.write(reads.getFirst())).isInstanceOf(Outcome.Forgotten.class);
+    assertThat(((Outcome.Applied) shard.write(reads.getLast())).valueBytes()).isEqualTo(200_200);
+    assertThat(shard.read("large").getFirst()).hasSize("g:q=".length() + 200_200);
+  }
+
+  private static Change appendAndRead(int number) {
+    return new Change(
+        new ChangeId(8, number, STAMP + 1 + number, 0),
+        bytes("large"),
+        null,
+        List.of(
+            new Mutation.Append(column("g:q"), bytes("y"), 1 << 20),
+            new Mutation.ReadValue(column("g:q"), 1 << 20)));
   }
 
   @Test

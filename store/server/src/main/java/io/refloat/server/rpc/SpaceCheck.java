@@ -20,8 +20,9 @@ final class SpaceCheck {
         .build();
   }
 
+  /** A value that a change returns is logged with it. */
   private static boolean onlyDeletes(Change change) {
     return change.getMutationsList().stream()
-        .noneMatch(it -> it.hasPut() || it.hasPutNewest() || it.hasIncrement() || it.hasAppend());
+        .noneMatch(it -> it.hasPut() || it.hasPutNewest() || it.hasIncrement() || it.hasAppend() || it.hasReadValue());
   }
 }

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a shard remembers of one client. */
@@ -185,6 +186,21 @@ final class ClientOutcomes {
       }
     }
     packs.removeIf(pack -> pack.highestStamp() <= stamp);
+  }
+
+  Stream<OutcomePack> packsOfValues() {
+    return packs.stream().filter(OutcomePack::isMostlyValues);
+  }
+
+  /** Their changes stay known as applied, so the horizon need not rise. */
+  void dropValuesThrough(long stamp) {
+    for (int i = 0; i < packs.size(); i++) {
+      OutcomePack pack = packs.get(i);
+      if (pack.isMostlyValues() && pack.highestStamp() <= stamp) {
+        packs.set(i, pack.withoutValues());
+        heapBytes += packs.get(i).heapBytes() - pack.heapBytes();
+      }
+    }
   }
 
   void forEachStamp(LongConsumer action) {

@@ -8,6 +8,7 @@ import io.refloat.shard.model.Outcome;
 import io.refloat.shard.model.Sender;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -62,7 +63,10 @@ public final class DedupTable {
     this.capacityBytes = capacityBytes;
   }
 
-  /** The answer to a change that is not new: its outcome, or {@code Forgotten}. Otherwise null. */
+  /**
+   * The answer to a change that is not new: its outcome, or {@code Forgotten}. Otherwise null. An
+   * outcome may have lost all of its values.
+   */
   public @Nullable Outcome recall(ChangeId id) {
     long finishedBelow = id.finishedBelow();
     long itsHorizon = horizon;
@@ -239,8 +243,38 @@ public final class DedupTable {
     while (heapBytes() > bytes) {
       var held = new HashMap<>(Map.of(Sender.UNKNOWN, singles.heapBytes()));
       clients.values().forEach(it -> held.merge(it.sender(), it.heapBytes(), Long::sum));
-      free(heapBytes() - bytes, whoHasOver(heapBytes() / 3, held));
+      Predicate<Sender> pays = whoHasOver(heapBytes() / 3, held);
+      if (!dropValues(heapBytes() - bytes, pays)) {
+        free(heapBytes() - bytes, pays);
+      }
     }
+  }
+
+  /**
+   * If returned values have over a third of the memory, drops the oldest and says so. That costs
+   * only their own changes an answer, where a higher horizon costs others theirs too.
+   */
+  private boolean dropValues(long bytes, Predicate<Sender> pays) {
+    List<ClientOutcomes> payers =
+        clients.values().stream().filter(it -> pays.test(it.sender())).toList();
+    List<OutcomePack> packs =
+        payers.stream()
+            .flatMap(ClientOutcomes::packsOfValues)
+            .sorted(Comparator.comparingLong(OutcomePack::highestStamp))
+            .toList();
+    if (packs.stream().mapToLong(OutcomePack::heapBytes).sum() <= heapBytes() / 3) {
+      return false;
+    }
+    int last = 0;
+    for (long left = bytes; last + 1 < packs.size() && left > packs.get(last).heapBytes(); last++) {
+      left -= packs.get(last).heapBytes();
+    }
+    for (ClientOutcomes client : payers) {
+      bytesOfClients -= client.heapBytes();
+      client.dropValuesThrough(packs.get(last).highestStamp());
+      bytesOfClients += client.heapBytes();
+    }
+    return true;
   }
 
   /** A connection, or else a machine, or else a certificate's holder, or else everybody. */

@@ -25,6 +25,7 @@ final class OutcomePack {
   private long lowest = Long.MAX_VALUE;
   private long highest = -1;
   private long highestStamp = -1;
+  private long valueBytes;
 
   /**
    * A Bloom filter of the numbers, made once they come out of order. From then on a new number
@@ -45,6 +46,7 @@ final class OutcomePack {
   void add(long number, long stamp, Outcome.Decided outcome) {
     packed.writeSigned(number - last);
     OutcomeFormat.write(packed, outcome);
+    valueBytes += outcome instanceof Outcome.Applied applied ? applied.valueBytes() : 0;
     if (filter != null) {
       filter[word(number)] |= bits(number);
     } else if (number < highest && packed.size() > QUICKLY_SEARCHED_BYTES) {
@@ -121,6 +123,24 @@ final class OutcomePack {
       number += in.readSigned();
       action.accept(new Entry(number, stamp, OutcomeFormat.read(in)));
     }
+  }
+
+  /** Whether values that its changes returned take half of a full pack, or more. */
+  boolean isMostlyValues() {
+    return valueBytes >= FULL_BYTES / 2;
+  }
+
+  OutcomePack withoutValues() {
+    var bare = new OutcomePack(start);
+    forEach(
+        it ->
+            bare.add(
+                it.number(),
+                it.stamp(),
+                it.outcome() instanceof Outcome.Applied applied
+                    ? new Outcome.Applied(applied.counters())
+                    : it.outcome()));
+    return bare;
   }
 
   boolean hasJustOne() {

@@ -37,6 +37,8 @@ class FullStorageTest {
           assertThat(cluster.storage.usedBytes()).isBetween(CAPACITY * 3 / 4, CAPACITY * 7 / 8);
           assertThat(cluster.client.table("junk").scan(Scan.all()).stream()).hasSize((int) written);
           precious.write(RowChange.of("other").deleteRow());
+          RowChange logsAValue = RowChange.of("row").readValue("f", ByteString.copyFromUtf8("q"));
+          assertThat(refusalOf(precious, logsAValue)).isPresent();
           assertRecoversByADrop(cluster, precious);
         });
   }
