@@ -123,15 +123,16 @@ final class HorizonKeeper {
   /**
    * For the rest of a row, as its first piece saw it.
    *
-   * @param kept the horizons of that piece, if they were kept. Under a lag they are soon replaced
+   * @param kept that of the piece, if it was kept. Under a lag the horizons are soon replaced, and
+   *     on a last machine the steps
    */
-  Expiry expiryAsOf(Sequence firstPiece, long firstMicros, @Nullable Horizons kept) {
+  Expiry expiryAsOf(Sequence firstPiece, long firstMicros, PinnedMemtables.@Nullable Ageing kept) {
     Schema present = schema.get();
     return new Expiry(
         present,
-        new ClusterInstant(firstMicros, host.now().steps()),
+        new ClusterInstant(firstMicros, kept != null ? kept.steps() : host.now().steps()),
         kept != null && present.hasLags()
-            ? kept
+            ? kept.horizons()
             : horizons().only(it -> !firstPiece.isBefore(it.loggedAt())));
   }
 

@@ -3,6 +3,7 @@ package io.refloat.shard;
 import static java.util.Objects.requireNonNull;
 
 import io.refloat.environment.Environment;
+import io.refloat.environment.TimeSteps;
 import io.refloat.shard.expiry.Horizons;
 import java.time.Duration;
 import java.util.HashSet;
@@ -35,10 +36,13 @@ public final class PinnedMemtables {
    */
   record FirstPiece(ReadPath shard, long counter, long micros) {}
 
+  /** What decided, beside its time and the schema, which cells had expired for a first piece. */
+  record Ageing(TimeSteps steps, Horizons horizons) {}
+
   private record Kept(
-      ReadView sources, Horizons horizons, int readers, long sinceNanos, long usedNanos) {
+      ReadView sources, Ageing ageing, int readers, long sinceNanos, long usedNanos) {
     Kept usedBy(int others, long nanos) {
-      return new Kept(sources, horizons, others, sinceNanos, nanos);
+      return new Kept(sources, ageing, others, sinceNanos, nanos);
     }
 
     void letGo() {
@@ -93,13 +97,13 @@ public final class PinnedMemtables {
    * {@code sources} must show exactly the edits up to the piece's counter. They are not kept if
    * some of their files have been replaced already, since somebody may be waiting for those.
    */
-  synchronized void keep(FirstPiece piece, ReadView sources, Horizons horizons) {
+  synchronized void keep(FirstPiece piece, ReadView sources, Ageing ageing) {
     Kept before = kept.get(piece);
     long now = environment.nanos();
     if (before != null) {
       kept.putLast(piece, before.usedBy(before.readers() + 1, now));
     } else if (hasPresentFiles(piece, sources) && sources.readers().enter()) {
-      kept.putLast(piece, new Kept(sources, horizons, 1, now, now));
+      kept.putLast(piece, new Kept(sources, ageing, 1, now, now));
     }
     if (kept.size() > MOST_KEPT) {
       kept.pollFirstEntry().getValue().letGo();
@@ -136,9 +140,9 @@ public final class PinnedMemtables {
     return found.sources();
   }
 
-  synchronized @Nullable Horizons horizonsAt(FirstPiece piece) {
+  synchronized @Nullable Ageing ageingAt(FirstPiece piece) {
     Kept found = kept.get(piece);
-    return found == null ? null : found.horizons();
+    return found == null ? null : found.ageing();
   }
 
   /** One of those who read as of {@code piece} has had its last. */

@@ -3,11 +3,11 @@ package io.refloat.shard;
 import static java.util.Objects.requireNonNull;
 
 import io.refloat.environment.Environment;
+import io.refloat.shard.PinnedMemtables.Ageing;
 import io.refloat.shard.PinnedMemtables.FirstPiece;
 import io.refloat.shard.cells.CellCursor;
 import io.refloat.shard.cells.StoredCell;
 import io.refloat.shard.compaction.WastedReads;
-import io.refloat.shard.expiry.Horizons;
 import io.refloat.shard.file.BlockBatch;
 import io.refloat.shard.file.FileSample;
 import io.refloat.shard.file.HotBlocks;
@@ -84,8 +84,8 @@ final class ReadPath {
   }
 
   /** Keeps a view, as far as there is room, for the further pieces of a row that it has cut. */
-  void keep(View view, long micros, Horizons horizons) {
-    heldTables.keep(new FirstPiece(this, view.through(), micros), view.sources(), horizons);
+  void keep(View view, long micros, Ageing ageing) {
+    heldTables.keep(new FirstPiece(this, view.through(), micros), view.sources(), ageing);
   }
 
   /** Null if it has been let go. */
@@ -94,9 +94,9 @@ final class ReadPath {
     return kept != null && kept.readers().enter() ? new View(kept, counter) : null;
   }
 
-  /** Null if they have been let go. */
-  @Nullable Horizons keptHorizons(long counter, long micros) {
-    return heldTables.horizonsAt(new FirstPiece(this, counter, micros));
+  /** Null if it has been let go. */
+  @Nullable Ageing keptAgeing(long counter, long micros) {
+    return heldTables.ageingAt(new FirstPiece(this, counter, micros));
   }
 
   void finishKept(long counter, long micros) {

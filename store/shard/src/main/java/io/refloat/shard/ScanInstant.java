@@ -2,9 +2,9 @@ package io.refloat.shard;
 
 import static java.util.Objects.requireNonNull;
 
+import io.refloat.shard.PinnedMemtables.Ageing;
 import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.expiry.Expiry;
-import io.refloat.shard.expiry.Horizons;
 import io.refloat.shard.file.SortedFile;
 import io.refloat.shard.model.Epoch;
 import io.refloat.shard.model.ResultPage;
@@ -73,7 +73,8 @@ final class ScanInstant {
    */
   void keepForTheRest(ReadPath.View view, ResultPage page) {
     if (page.cut() != null && (isFirst || (firstPiece == null && page.cut().isWithinColumn()))) {
-      contents.keep(view, page.cut().micros(), expiry().ahead());
+      contents.keep(
+          view, page.cut().micros(), new Ageing(expiry().now().steps(), expiry().ahead()));
     } else if (readsKept && page.cut() == null) {
       contents.finishKept(counter, firstMicros);
     }
@@ -89,7 +90,7 @@ final class ScanInstant {
 
   /** Made once the read has chosen its edits, so that none was written under a later schema. */
   ReadPlan plan(HorizonKeeper horizons) {
-    Horizons kept = readsKept ? contents.keptHorizons(counter, firstMicros) : null;
+    Ageing kept = readsKept ? contents.keptAgeing(counter, firstMicros) : null;
     Expiry used =
         firstPiece == null ? point.expiry() : horizons.expiryAsOf(firstPiece, firstMicros, kept);
     expiry = used;

@@ -85,7 +85,8 @@ public record Snapshot(
         + totals.keyWeight()
         + WEIGHT_OF_HEAD
         + head.schema().families().size()
-        + (ReturningRows.bytesOfRanges(head.schema()) + head.schema().settings().bytes()) / SCHEMA_BYTES_PER_REFERENCE
+        + (ReturningRows.bytesOfRanges(head.schema()) + head.schema().settings().bytes())
+            / SCHEMA_BYTES_PER_REFERENCE
         + parts.size();
   }
 

@@ -23,6 +23,12 @@ final class SpaceCheck {
   /** A value that a change returns is logged with it. */
   private static boolean onlyDeletes(Change change) {
     return change.getMutationsList().stream()
-        .noneMatch(it -> it.hasPut() || it.hasPutNewest() || it.hasIncrement() || it.hasAppend() || it.hasReadValue());
+        .noneMatch(
+            it ->
+                it.hasPut()
+                    || it.hasPutNewest()
+                    || it.hasIncrement()
+                    || it.hasAppend()
+                    || it.hasReadValue());
   }
 }

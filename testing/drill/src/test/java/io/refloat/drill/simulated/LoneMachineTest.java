@@ -311,6 +311,25 @@ class LoneMachineTest {
         });
   }
 
+  /** The time makes several steps while the row's pieces are on their way. */
+  @Test
+  void aClientOnThatMachineCanStillReadARowOfManyPieces() {
+    runOnTheLastOfThree(
+        Storage.WITHOUT_CLOCKS,
+        cluster -> {
+          cluster.machines.client.close();
+          String machine = only(cluster).toString();
+          Table table = cluster.machines.clientOn(cluster.simulation.node(machine)).table("t");
+          for (int i = 0; i < 12; i++) {
+            table.write(RowChange.of("wide").put("f", "q" + i, "x".repeat(900_000)));
+          }
+          cluster.sleep(ofSeconds(10));
+          cluster.simulation.links().delay(machine, ofMillis(100));
+
+          assertThat(table.get("wide").orElseThrow().cells()).hasSize(12);
+        });
+  }
+
   /** Tokens go by the same clock. */
   @Test
   void norDoesAnUndoAgeOnThatMachine() {
