@@ -1,6 +1,6 @@
 # A long batch overloaded its own client
 
-Id: GR2. Status: fixed.
+Ids: GR2 and TN1. Status: fixed.
 
 Found by: trying what users of like systems have met, at `421a3865`.
 
@@ -27,6 +27,12 @@ A batch that fits in its window is sent as before, with no callback for each cha
 
 Pacing makes a new fault: with its cluster away, a batch would take one timeout for each part. So once a change times out and none has succeeded since it was sent, the changes that were not begun fail with no effect.
 The price is that a sorted batch stops at a shard that stays away for a whole timeout, if that shard has a whole window of its changes.
+
+## A row's old timeout passed for a standstill (TN1)
+
+An independent tester found this by reading. A change whose row has already failed is not sent, and fails at once with the earlier change's code. If that was `TIMED_OUT`, the pacer saw a timeout with no success since its part was sent, a microsecond before.
+So one busy row on a shard that was away ended the whole batch: 6,837 of 10,000 changes failed, where 200 should have, with a reason that was untrue. Their effect, none, was true.
+Only a change that was itself sent now counts. The first tests missed it because the shard that was away had no row twice.
 
 ## Tests
 

@@ -67,7 +67,7 @@ final class BatchPacer {
       if (batch.hasMore()) {
         for (WriteBatch.Item item : part) {
           Callbacks.whenDone(
-              item.outcome(), (outcome, failure) -> ended(item.bytes, failure, successesBefore));
+              item.outcome(), (outcome, failure) -> ended(item, failure, successesBefore));
         }
       }
       return batch.outcomes();
@@ -118,15 +118,15 @@ final class BatchPacer {
       bytesOfAll.addAndGet(more);
     }
 
-    private void ended(int itsBytes, @Nullable Throwable failure, long successesBefore) {
+    private void ended(WriteBatch.Item item, @Nullable Throwable failure, long successesBefore) {
       CompletableFuture<Boolean> due;
       synchronized (this) {
         // After the close there is nothing left to count.
-        count(-Math.min(itsBytes, bytes));
+        count(-Math.min(item.bytes, bytes));
         ends++;
         if (failure == null) {
           successes++;
-        } else if (successes == successesBefore && standstill == null) {
+        } else if (successes == successesBefore && standstill == null && !item.wasHeldBack()) {
           // Otherwise a batch would take a timeout for each part while its cluster is away.
           RefloatException why = RefloatException.from(failure, true);
           standstill = why.code() == Code.TIMED_OUT ? why : null;

@@ -45,6 +45,11 @@ final class WriteBatch {
     CompletableFuture<Outcome> outcome() {
       return Objects.requireNonNull(outcome);
     }
+
+    /** For one that has failed: whether it was never sent, since it waited for an earlier one. */
+    boolean wasHeldBack() {
+      return follower != null && follower.fate.get() != Fate.SENT;
+    }
   }
 
   private enum Fate {

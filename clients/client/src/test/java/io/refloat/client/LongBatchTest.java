@@ -98,6 +98,23 @@ class LongBatchTest {
   }
 
   @Test
+  void aRowThatTimedOutInAnEarlierPartStopsNoOtherRow() {
+    run(
+        (_, table, server) -> {
+          Server away = server.cluster().addServer();
+          away.answers = new CompletableFuture<>();
+          server.cluster().assign(1, "", "x", server);
+          server.cluster().assign(2, "x", "", away);
+
+          BatchException failure =
+              failureOf(table, changes(10_000, i -> i % 50 == 0 ? "x" : "r" + i));
+
+          assertThat(failure.failures().size()).isEqualTo(200);
+          assertThat(server.changes()).hasSize(9_800);
+        });
+  }
+
+  @Test
   void anInterruptEndsItAndNoMoreIsSent() {
     run(
         (simulation, table, server) -> {
