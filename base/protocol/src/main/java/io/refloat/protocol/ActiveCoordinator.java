@@ -73,7 +73,10 @@ public final class ActiveCoordinator {
     this(coordinators, network, environment, false);
   }
 
-  /** It tells the listed coordinators that they are listed, which new clients go by. */
+  /**
+   * It tells the listed coordinators that they are listed, which new clients go by. Its calls have
+   * the network's {@linkplain Network#useControlLoopFor control loop}.
+   */
   public static ActiveCoordinator forServer(
       List<Address> coordinators, Network network, Environment environment) {
     return new ActiveCoordinator(coordinators, network, environment, true);
@@ -89,6 +92,7 @@ public final class ActiveCoordinator {
     this.network = network;
     this.environment = environment;
     this.choice = new ClusterChoice(Set.copyOf(coordinators), environment);
+    useControlLoop();
   }
 
   /**
@@ -147,6 +151,11 @@ public final class ActiveCoordinator {
    */
   public long generation() {
     return generation;
+  }
+
+  /** Of every coordinator that it was given, or has learned of. */
+  public synchronized List<Address> addresses() {
+    return coordinators.all();
   }
 
   /** Fails every call, present or later, with {@code CANCELLED}. */
@@ -292,11 +301,18 @@ public final class ActiveCoordinator {
       return;
     }
     coordinators.learnFrom(reply);
+    useControlLoop();
     if (reply.getActive()) {
       unconfirmed.merge(
           reply.getClusterId(),
           new Active(address, reply.getGeneration()),
           BinaryOperator.maxBy(Comparator.comparingLong(Active::generation)));
+    }
+  }
+
+  private synchronized void useControlLoop() {
+    if (isServer) {
+      coordinators.all().forEach(network::useControlLoopFor);
     }
   }
 

@@ -79,7 +79,7 @@ public final class GrpcNetwork implements Network, Network.Gradual {
   private final PeerPaths paths;
   private final LoopConnections<PeerCalls> loopConnections =
       new LoopConnections<>(this::openOnLoop, channel -> new PeerCalls(channel, streams, () -> {}));
-  private volatile Set<Address> controlPeers = Set.of();
+  private final Set<Address> controlPeers = ConcurrentHashMap.newKeySet();
   private volatile @Nullable ProbePort probes;
   private volatile boolean portHasOwnLoops;
   private volatile boolean listens;
@@ -283,12 +283,9 @@ public final class GrpcNetwork implements Network, Network.Gradual {
         .intercept(control);
   }
 
-  /**
-   * Gives the connections to {@code peers} a thread of their own, so that a heartbeat never waits
-   * behind a flood of requests. Called before the first call to any of them.
-   */
-  public void useControlLoopFor(List<Address> peers) {
-    controlPeers = Set.copyOf(peers);
+  @Override
+  public void useControlLoopFor(Address peer) {
+    controlPeers.add(peer);
   }
 
   /** So that a flood of requests delays no node's call, and none that this process makes. */

@@ -100,6 +100,12 @@ public interface Network extends AutoCloseable {
    */
   record PeerThread(Executor tasks, BooleanSupplier isCurrent) {}
 
+  /**
+   * Gives the connection to {@code peer} a thread apart from the others, so that a heartbeat never
+   * waits behind a flood of requests. Called before the first call to it.
+   */
+  default void useControlLoopFor(Address peer) {}
+
   /** Whether a call tells its callee that this process can relay for it. */
   default boolean offersToRelay() {
     return false;

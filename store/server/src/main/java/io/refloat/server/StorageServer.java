@@ -102,7 +102,7 @@ public final class StorageServer implements AutoCloseable {
         new WitnessCalls(
             network,
             settings.identity().machine(),
-            settings.coordinators(),
+            coordinator::addresses,
             storage,
             silence,
             environment,

@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Whom a server asks for their clocks. The list outlasts the coordinator that gave it. */
@@ -35,7 +36,7 @@ public final class WitnessCalls {
 
   private final Network network;
   private final String rack;
-  private final List<Address> coordinators;
+  private final Supplier<List<Address>> coordinators;
   private final SharedStorage storage;
   private final Environment environment;
   private final Timeouts timeouts;
@@ -52,7 +53,7 @@ public final class WitnessCalls {
   public WitnessCalls(
       Network network,
       String machine,
-      List<Address> coordinators,
+      Supplier<List<Address>> coordinators,
       SharedStorage storage,
       SilenceFeed silence,
       Environment environment,
@@ -94,7 +95,7 @@ public final class WitnessCalls {
   List<CompletableFuture<ClockReading>> askAll(Peers peers) {
     var calls = new ArrayList<>(storage.readClocks(ClockLimits.STORAGE_NODES_ASKED));
     peers.nodes().forEach(it -> calls.add(askServer(it)));
-    coordinators.forEach(it -> calls.add(ask(it, MembershipGrpc.getWitnessMethod())));
+    coordinators.get().forEach(it -> calls.add(ask(it, MembershipGrpc.getWitnessMethod())));
     return calls;
   }
 
@@ -107,7 +108,7 @@ public final class WitnessCalls {
   Set<String> knownMachines(List<Anchor> anchors) {
     var machines = new HashSet<String>();
     everyServer().forEach(it -> machines.add(machineOf(it)));
-    coordinators.forEach(it -> machines.add(machineOf(it.toString())));
+    coordinators.get().forEach(it -> machines.add(machineOf(it.toString())));
     machines.addAll(machinesOfStorage(anchors));
     return machines;
   }
@@ -120,7 +121,9 @@ public final class WitnessCalls {
                 : storage.readClocks(ClockLimits.STORAGE_NODES_ASKED));
     everyServer()
         .forEach(it -> calls.add(askEvenIfLost(Address.parse(it), HostingGrpc.getWitnessMethod())));
-    coordinators.forEach(it -> calls.add(askEvenIfLost(it, MembershipGrpc.getWitnessMethod())));
+    coordinators
+        .get()
+        .forEach(it -> calls.add(askEvenIfLost(it, MembershipGrpc.getWitnessMethod())));
     return calls;
   }
 

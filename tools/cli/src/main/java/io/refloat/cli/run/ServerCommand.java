@@ -95,7 +95,6 @@ final class ServerCommand extends NodeCommand {
   @Override
   void start(GrpcNetwork network, NodeProcess process)
       throws InterruptedException, ExecutionException {
-    network.useControlLoopFor(coordinators.get().coordinators());
     // On fewer, a second set of threads only adds hand-offs.
     if (Runtime.getRuntime().availableProcessors() > 2) {
       network.usePortLoops();
