@@ -24,7 +24,12 @@ Found by: the fix for [a failed scan](failed-scan-looked-whole.md), which left i
 Neither line has a tab. Such a line was always an error, so no input changes its meaning, and a row may still be called `# refloat export`.
 
 **Parts.** `cat exported/*.tsv` can lose a whole file too, so each first line says which part of how many it is. To demand them all would have ended importing parts side by side. So one part alone is taken, with a note, and two or more must be all.
-A `cat` that dies exactly after its first file is therefore only remarked on. Nothing in the lines names the export, so that equal tables still give equal files.
+A `cat` that dies exactly after its first file is therefore only remarked on.
+
+**Two exports passed for one (TS2, fixed).** At first nothing in the lines named the export, so that equal tables would give equal files. Parts were told apart only by how many their export had.
+A copy of Tuesday's folder over Monday's that stopped halfway was then imported as a whole table, with exit code 0 and no note. So was a whole export followed by half of another.
+Each part of a `snapshot export` now has that export's random id in its first line, and an input of several parts must have all of each export. An id made from the snapshot would have kept the files equal, but not told two selections of cells, or two sets of shards, apart.
+`StoreCommandsTest.thePartsOfTwoExportsDoNotPassForOne` has four such inputs.
 
 **What is left.** Lines that are dropped from a plain `scan --tsv` go unnoticed, since it is byte for byte what a person might write. So would the removal of both marks. Its withheld newline stays.
 

@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,8 +17,8 @@ final class ExportCheck {
   private static final String HOW_TO_EDIT =
       ". To import an export that you have edited, remove its first and last lines";
 
-  /** The numbers of the parts that have been read, by how many their exports have. */
-  private final Map<Integer, Multiset<Integer>> read = new TreeMap<>();
+  /** The numbers of the parts that have been read, for each export. */
+  private final Map<ExportPart.Export, Multiset<Integer>> read = new LinkedHashMap<>();
 
   private @Nullable ExportPart open;
   private boolean isEmpty = true;
@@ -50,22 +50,26 @@ final class ExportCheck {
           "the input is empty, so whatever should have printed it may have failed");
     }
     requireNoneOpen();
-    read.forEach(
-        (parts, numbers) -> {
-          if (numbers.size() > 1 && numbers.elementSet().size() < parts) {
-            throw new IllegalArgumentException(
-                "the input has only %d of an export's %d parts, so it may be cut off; import all of them together, or one at a time"
-                    .formatted(numbers.elementSet().size(), parts));
-          }
-        });
+    if (read.values().stream().mapToInt(Multiset::size).sum() > 1) {
+      read.forEach(ExportCheck::requireAllParts);
+    }
   }
 
   /** For the user, if the input was one of several parts. */
   Optional<String> remark() {
     return read.entrySet().stream()
-        .filter(it -> it.getValue().elementSet().size() < it.getKey())
+        .filter(it -> it.getValue().size() < it.getKey().parts())
         .findFirst()
-        .map(it -> "That was only one of the export's " + it.getKey() + " parts.");
+        .map(it -> "That was only one of the export's " + it.getKey().parts() + " parts.");
+  }
+
+  private static void requireAllParts(ExportPart.Export export, Multiset<Integer> numbers) {
+    int found = numbers.elementSet().size();
+    if (found < export.parts()) {
+      throw new IllegalArgumentException(
+          "the input has only %d of an export's %d parts, so it is cut off or mixes exports; import all of them together, or one at a time"
+              .formatted(found, export.parts()));
+    }
   }
 
   private void endPart(String line) {
@@ -79,7 +83,7 @@ final class ExportCheck {
               + open.totals()
               + HOW_TO_EDIT);
     }
-    read.computeIfAbsent(open.parts, _ -> HashMultiset.create()).add(open.number);
+    read.computeIfAbsent(open.export, _ -> HashMultiset.create()).add(open.number);
     open = null;
   }
 

@@ -126,11 +126,12 @@ public final class ExportCommand extends ClientCommand {
       throws InterruptedException {
     ExecutorService threads = Executors.newFixedThreadPool(jobs);
     try {
+      var whole = ExportPart.Export.withNewId(shards.size());
       var parts = new ExecutorCompletionService<Long>(threads);
       for (int i = 0; i < shards.size(); i++) {
         Scan scan = Scan.range(shards.get(i).start(), shards.get(i).end());
         Path file = to.resolve(String.format(Locale.ROOT, "part-%07d.tsv", i));
-        var part = new ExportPart(i + 1, shards.size());
+        var part = new ExportPart(whole, i + 1);
         var _ = parts.submit(() -> export(table, scan, time, part, file));
       }
       long cells = 0;

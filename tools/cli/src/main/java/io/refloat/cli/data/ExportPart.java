@@ -1,5 +1,8 @@
 package io.refloat.cli.data;
 
+import com.google.common.base.Strings;
+import java.security.SecureRandom;
+import java.util.HexFormat;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -14,16 +17,29 @@ final class ExportPart {
   private static final String BEGINS = "# refloat export";
   private static final String ENDS = "# end of export";
   private static final Pattern FIRST_LINE =
-      Pattern.compile(BEGINS + ", part ([1-9]\\d{0,8}) of ([1-9]\\d{0,8})");
+      Pattern.compile(BEGINS + "(?: (\\p{XDigit}{8}))?, part ([1-9]\\d{0,8}) of ([1-9]\\d{0,8})");
 
+  final Export export;
   final int number;
-  final int parts;
   private final CRC32C checksum = new CRC32C();
   private long cells;
 
-  ExportPart(int number, int parts) {
+  /**
+   * What its parts have in common.
+   *
+   * @param id tells them from those of any other export. A scan has one part, and needs none
+   */
+  record Export(String id, int parts) {
+    static final Export OF_A_SCAN = new Export("", 1);
+
+    static Export withNewId(int parts) {
+      return new Export(HexFormat.of().toHexDigits(new SecureRandom().nextInt()), parts);
+    }
+  }
+
+  ExportPart(Export export, int number) {
+    this.export = export;
     this.number = number;
-    this.parts = parts;
   }
 
   /** Empty unless that is a first line. */
@@ -33,8 +49,13 @@ final class ExportPart {
     }
     return Optional.of(FIRST_LINE.matcher(line))
         .filter(Matcher::matches)
-        .map(it -> new ExportPart(Integer.parseInt(it.group(1)), Integer.parseInt(it.group(2))))
-        .filter(it -> it.number <= it.parts);
+        .map(ExportPart::of)
+        .filter(it -> it.number <= it.export.parts());
+  }
+
+  private static ExportPart of(Matcher line) {
+    var export = new Export(Strings.nullToEmpty(line.group(1)), Integer.parseInt(line.group(3)));
+    return new ExportPart(export, Integer.parseInt(line.group(2)));
   }
 
   static boolean isLastLine(String line) {
@@ -49,7 +70,7 @@ final class ExportPart {
   }
 
   String firstLine() {
-    return BEGINS + ", part " + number + " of " + parts;
+    return (BEGINS + " " + export.id()).strip() + ", part " + number + " of " + export.parts();
   }
 
   String lastLine() {

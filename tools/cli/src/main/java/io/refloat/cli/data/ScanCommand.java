@@ -77,7 +77,7 @@ public final class ScanCommand extends ClientCommand {
         client.table(table),
         (reverse ? scan.inReverse() : scan).limit(limit),
         TableTime.of(client, table),
-        new ExportPart(1, 1),
+        new ExportPart(ExportPart.Export.OF_A_SCAN, 1),
         output());
   }
 

@@ -718,7 +718,7 @@ class StoreCommandsTest {
   }
 
   @Test
-  void aSnapshotIsExportedAsItWasWithAFileForEachShard(@TempDir Path to) {
+  void aSnapshotIsExportedAsItWasWithAFileForEachShard(@TempDir Path to) throws IOException {
     succeed("table create kept --family m,versions=2 --shards 2");
     String low = "0\tm:q\tnew\t@2\n0\tm:q\told\t@1\n";
     String high = "f\tm:q\tv\t@1\n";
@@ -728,8 +728,8 @@ class StoreCommandsTest {
 
     succeed("snapshot export to-export --to " + to);
 
-    assertThat(to.resolve("part-0000000.tsv")).content(UTF_8).isEqualTo(part(1, low));
-    assertThat(to.resolve("part-0000001.tsv")).content(UTF_8).isEqualTo(part(2, high));
+    assertThat(partIn(to, 0).replaceFirst(" \\p{XDigit}{8},", ",")).isEqualTo(part(1, low));
+    assertThat(partIn(to, 1).replaceFirst(" \\p{XDigit}{8},", ",")).isEqualTo(part(2, high));
     assertThat(to.resolve("_SUCCESS")).exists();
     assertThat(succeed("table list").out()).doesNotContain("export-");
     fail("snapshot export to-export --to " + to, "is not empty");
@@ -819,6 +819,36 @@ class StoreCommandsTest {
     assertThat(alone.err()).contains("only one of the export's 3 parts");
     assertThat(importInto("parted", String.join("", parts.reversed())).out())
         .contains("Imported 3");
+  }
+
+  @Test
+  void thePartsOfTwoExportsDoNotPassForOne(@TempDir Path monday, @TempDir Path tuesday)
+      throws IOException {
+    succeed("table create daily --family m --shards 2");
+    succeed("table create mixed --family m");
+    for (Path day : List.of(monday, tuesday)) {
+      importInto("daily", "0\tm:q\t%s\nf\tm:q\t%1$s\n".formatted(day));
+      succeed("snapshot create daily of-a-day");
+      succeed("snapshot export of-a-day --to " + day);
+      succeed("snapshot delete of-a-day --yes");
+    }
+    String whole = partIn(monday, 0) + partIn(monday, 1);
+    String ofThree = part(1, "").replace(" of 2", " of 3");
+
+    for (String input :
+        List.of(
+            partIn(tuesday, 0) + partIn(monday, 1),
+            whole + partIn(tuesday, 0),
+            whole + ofThree,
+            partIn(monday, 0) + ofThree)) {
+      assertThat(importInto("mixed", input).err()).contains("mixes exports", "nothing was");
+    }
+    assertThat(importInto("mixed", whole + partIn(tuesday, 1) + partIn(tuesday, 0)).out())
+        .contains("Imported 4");
+  }
+
+  private static String partIn(Path export, int index) throws IOException {
+    return Files.readString(export.resolve("part-000000" + index + ".tsv"));
   }
 
   private static String part(int number, String cells) {
