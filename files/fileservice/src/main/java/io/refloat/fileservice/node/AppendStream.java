@@ -275,10 +275,8 @@ final class AppendStream extends ServerCall.Listener<AppendRequest> {
     if (to.copy.forLog()) {
       host.folder().disk().admitLog(bytes);
       to.padding.prepare(written.length(), bytes);
-    } else if (request.getFreesRoom()) {
-      host.folder().disk().admitFreeing(bytes);
     } else {
-      host.folder().disk().admitFile(bytes, written.length() + bytes);
+      host.folder().disk().admitFile(bytes, written.length() + bytes, request.getFreesRoom());
     }
     to.file.write(written.length(), frames);
     written = written.plus(frames.range());

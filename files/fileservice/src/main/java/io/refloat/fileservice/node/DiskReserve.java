@@ -96,17 +96,18 @@ final class DiskReserve implements Disk, AutoCloseable {
     }
   }
 
-  /** The same for a file that lets more than itself be deleted. */
-  void admitFreeing(long bytes) {
-    requireMoreThanIsKept(before(bytes), bytes);
-  }
-
-  /** Refuses {@code bytes} more of a file, which will then have at least {@code length}. */
-  void admitFile(long bytes, long length) {
+  /**
+   * Refuses {@code bytes} more of a file, which will then have at least {@code length}. No large
+   * file gets any of the ballast, since another program may take the room that it gives back.
+   *
+   * @param freesRoom whether it lets more than itself be deleted
+   */
+  void admitFile(long bytes, long length, boolean freesRoom) {
     Space space = before(bytes);
+    long kept = freesRoom ? KEPT_FOR_SMALL_APPENDS : DiskSpace.reserveOf(space.totalBytes()) / 2;
     if (length <= StorageSpace.SMALL_FILE_BYTES) {
       requireMoreThanIsKept(space, bytes);
-    } else if (space.freeBytes() - bytes < DiskSpace.reserveOf(space.totalBytes()) / 2) {
+    } else if (space.freeBytes() - bytes < kept) {
       throw FileNodeErrors.noRoom();
     }
   }

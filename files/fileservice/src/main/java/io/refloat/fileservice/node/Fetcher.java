@@ -150,7 +150,7 @@ final class Fetcher {
       } else if (request.getForSeal()) {
         folder.disk().admitLog(frames.range().length());
       } else {
-        folder.disk().admitFile(frames.range().length(), request.getLength());
+        folder.disk().admitFile(frames.range().length(), request.getLength(), false);
       }
       file.write(have.length(), frames);
       have = have.plus(frames.range());

@@ -104,6 +104,22 @@ class FullDisksTest extends FaultScenario {
     assertFencesAt(storage, 100);
   }
 
+  /** Another program that is still writing would take whatever a failed file had cut off. */
+  @Test
+  void butNoneOfTheBallast() {
+    LocalFileService service = start(3, 1);
+    FileService storage = service.connect();
+    List<File> ballasts =
+        service.nodes().stream().map(it -> it.folder().resolve("ballast").toFile()).toList();
+    await().atMost(PATIENCE).until(() -> ballasts.stream().allMatch(it -> it.length() >= 16 * MIB));
+    service.nodes().forEach(node -> node.disk().leaveFree(12 * MIB));
+    awaitLevel(storage, Level.EXHAUSTED);
+
+    assertFails(Reason.FULL, () -> writeFreeing(storage, "too-large", 80 * MIB, 100 * MIB));
+
+    assertThat(ballasts).allSatisfy(it -> assertThat(it.length()).isGreaterThan(15L * MIB));
+  }
+
   private static void writeFreeing(FileService storage, String name, int bytes, int freed) {
     try (FileWriter file = storage.createFile(new StoragePath(name))) {
       file.useReserveFor(freed);
