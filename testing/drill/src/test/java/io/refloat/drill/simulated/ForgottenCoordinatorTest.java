@@ -10,16 +10,20 @@ import io.refloat.protocol.VersionMismatchException;
 import io.refloat.simulation.SimulatedNode;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The active coordinator keeps its log going, as on HDFS, and turns a standby's calls away. */
 class ForgottenCoordinatorTest {
-  @Test
-  void aStandbyOfAnotherBuildLeavesARunningClusterAlone() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aStandbyOfAnotherBuildLeavesARunningClusterAlone(boolean withoutVersions) {
     PlainCluster.run(
         cluster -> {
           VersionMismatchException refusal =
-              new VersionMismatchException(PlainCluster.COORDINATOR, "you are too new");
+              withoutVersions
+                  ? VersionMismatchException.ofBuildWithoutVersions(PlainCluster.COORDINATOR)
+                  : new VersionMismatchException(PlainCluster.COORDINATOR, "you are too new");
           SimulatedNode node = cluster.simulation.node("standby");
           var network =
               new ForwardingNetwork(node.network()) {
