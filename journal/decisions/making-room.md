@@ -14,7 +14,7 @@ The other half of the reserve, and the ballast, lay unused meanwhile. [The first
 
 ## The design
 
-A writer may say that so many bytes of its file can have the whole reserve, but for the last 8 MB. A server says so in three cases, and only when room is short.
+A writer may say that so many bytes of its file can have the whole reserve, but for the last 8 MB and [the ballast](../bugs/rewrite-gave-the-ballast-away.md). A server says so in three cases, and only when room is short.
 
 | file | for how many bytes | why that cannot use the reserve up for good |
 |---|---|---|
@@ -43,5 +43,5 @@ References of undo that is about to give way no longer count. The file is rewrit
 
 ## What is still weak
 
-- Shards on many servers can rewrite into the same nodes' reserves at once. Those that fail try again with growing pauses. This was not run on more than three nodes.
+- Shards on many servers can rewrite into the same nodes' reserves at once. Those that fail try again with growing pauses, and [merge small files meanwhile](../bugs/rewrite-without-room-stopped-merges.md). This was not run on more than three nodes.
 - A rewrite takes disks from full to exhausted while it runs, and deletes of single rows are refused for that long.

@@ -22,7 +22,6 @@ record FileCopy(SharedStorage storage, BackupRepository repository, BackupId id,
   /** Covers a sorted file's footer, and the end of what that describes. */
   private static final int FINGERPRINT_BYTES = 16 << 10;
 
-  /** Takes the version in the backup's header, which the cluster may have passed since. */
   BackupFile backUp(BackupFile file) throws IOException {
     FileReader reader = storage.openFile(new StoragePath(file.getPath()));
     BackupFile.Builder copied = file.toBuilder().setBytes(reader.length());

@@ -340,6 +340,10 @@ public final class Shard {
     return upkeep.compactionPlan() != null;
   }
 
+  public boolean needsCompactionBySize() {
+    return upkeep.planBySize() != null;
+  }
+
   /** Whether {@link #shedGarbage} has anything to look at. Reads nothing. */
   public boolean mayHaveGarbage() {
     return upkeep.mayHaveGarbage();
@@ -377,7 +381,13 @@ public final class Shard {
    * @throws CancellationException if cancelled, or if the shard is abandoned
    */
   public void compact(BooleanSupplier cancelled, LongConsumer pace) throws InterruptedException {
-    upkeep.compact(() -> inFlight.isAbandoned() || cancelled.getAsBoolean(), pace);
+    upkeep.compact(false, () -> inFlight.isAbandoned() || cancelled.getAsBoolean(), pace);
+  }
+
+  /** The same, but passing over any rewrite that only garbage calls for. */
+  public void compactBySize(BooleanSupplier cancelled, LongConsumer pace)
+      throws InterruptedException {
+    upkeep.compact(true, () -> inFlight.isAbandoned() || cancelled.getAsBoolean(), pace);
   }
 
   /** The same at full speed. */

@@ -203,16 +203,21 @@ final class ShardMaintenance {
     return isWorthIt;
   }
 
-  void compact(BooleanSupplier cancelled, LongConsumer pace) throws InterruptedException {
+  void compact(boolean bySize, BooleanSupplier cancelled, LongConsumer pace)
+      throws InterruptedException {
     compacting.lockInterruptibly();
     try {
-      CompactionPlan plan = compactionPlan();
+      CompactionPlan plan = bySize ? planBySize() : compactionPlan();
       if (plan != null) {
         compactWhatFits(plan, plan.equals(planForGarbage()), cancelled, pace);
       }
     } finally {
       compacting.unlock();
     }
+  }
+
+  @Nullable CompactionPlan planBySize() {
+    return isOutOfOrder() ? null : policy.planBySize(contents.current().files(), files.garbage());
   }
 
   boolean mayHaveGarbage() {

@@ -49,7 +49,7 @@ public final class HostedShard {
   private final CompletableFuture<CommandOutcome> closed = new CompletableFuture<>();
   private final CompletableFuture<Boolean> heldUntil = opened.thenApply(_ -> true);
   private volatile @Nullable String overload;
-  private final ShardCompactions compactions = new ShardCompactions();
+  private final ShardCompactions compactions;
   private volatile Map<StoragePath, Integer> references = Map.of();
 
   /** Whether the last flush that was asked for is a deletion's. */
@@ -74,6 +74,7 @@ public final class HostedShard {
     this.assignment = assignment;
     this.schema = schema;
     this.host = host;
+    this.compactions = new ShardCompactions(host.lifetime().environment());
     this.ledger = new FlushTracker(assignment, host.lifetime().environment());
   }
 
@@ -281,8 +282,7 @@ public final class HostedShard {
    * close that follows must not overtake the compaction's report.
    */
   private CompletableFuture<Void> catchUp() {
-    CompletableFuture<Boolean> waited =
-        compactions.whenCaughtUp(host.lifetime().environment().nanos());
+    CompletableFuture<Boolean> waited = compactions.whenCaughtUp();
     host.flushWanted().raise();
     return waited
         .thenCompose(it -> it ? flushAll() : CompletableFuture.allOf())

@@ -1,6 +1,10 @@
 package io.refloat.server.hosting;
 
+import io.refloat.environment.Backoff;
+import io.refloat.environment.Deadline;
+import io.refloat.environment.Environment;
 import io.refloat.shard.Shard;
+import io.refloat.storage.StorageException;
 import io.refloat.storage.StorageSpace;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -15,7 +19,14 @@ public final class ShardCompactions {
   /** After this a load waits only for a compaction that is running. */
   private static final Duration PATIENCE_OF_LOAD = Duration.ofSeconds(30);
 
+  private static final Backoff AFTER_NO_ROOM =
+      new Backoff(Duration.ofSeconds(1), Duration.ofMinutes(1));
+
+  private final Environment environment;
   private volatile boolean isFullWanted;
+
+  /** Null unless the last rewrite found no room. */
+  private volatile @Nullable NoRoom noRoom;
 
   /** To be run once all files have been merged. */
   private final AtomicReference<@Nullable Runnable> afterFull = new AtomicReference<>();
@@ -24,6 +35,12 @@ public final class ShardCompactions {
 
   /** A bulk load, whose close would cancel a compaction. */
   private record Load(long sinceNanos, CompletableFuture<Boolean> mayGoOn, AtomicBoolean waited) {}
+
+  private record NoRoom(int inARow, Deadline retry) {}
+
+  ShardCompactions(Environment environment) {
+    this.environment = environment;
+  }
 
   /** Has the next compaction take all files, though nobody waits for that. */
   public void wantFull() {
@@ -36,8 +53,8 @@ public final class ShardCompactions {
   }
 
   /** Completes once none is due or running, with whether any was made meanwhile. */
-  CompletableFuture<Boolean> whenCaughtUp(long nowNanos) {
-    var next = new Load(nowNanos, new CompletableFuture<>(), new AtomicBoolean());
+  CompletableFuture<Boolean> whenCaughtUp() {
+    var next = new Load(environment.nanos(), new CompletableFuture<>(), new AtomicBoolean());
     load.set(next);
     return next.mayGoOn();
   }
@@ -51,10 +68,10 @@ public final class ShardCompactions {
   }
 
   /** Lets a load go on, if it need wait no longer. Call it only while no compaction is running. */
-  public void releaseLoad(boolean isAnyDue, long nowNanos) {
+  public void releaseLoad(boolean isAnyDue) {
     Load waiting = load.get();
     if (waiting != null
-        && (!isAnyDue || nowNanos - waiting.sinceNanos() >= PATIENCE_OF_LOAD.toNanos())
+        && (!isAnyDue || environment.since(waiting.sinceNanos()).compareTo(PATIENCE_OF_LOAD) >= 0)
         && load.compareAndSet(waiting, null)) {
       waiting.mayGoOn().complete(waiting.waited().get());
     }
@@ -62,9 +79,10 @@ public final class ShardCompactions {
 
   /** On exhausted disks, only one that may free room is. */
   public boolean isDue(Shard shard, StorageSpace space) {
-    return wantsFull()
-        || shard.mayHaveGarbage()
-        || (space.level() != StorageSpace.Level.EXHAUSTED && shard.needsCompaction());
+    boolean mayMerge = space.level() != StorageSpace.Level.EXHAUSTED;
+    return awaitsRoom()
+        ? mayMerge && shard.needsCompactionBySize()
+        : wantsFull() || shard.mayHaveGarbage() || (mayMerge && shard.needsCompaction());
   }
 
   /** Blocks. Says whether a compaction was made, which after a survey need not be. */
@@ -72,20 +90,57 @@ public final class ShardCompactions {
       Shard shard, StorageSpace space, BooleanSupplier cancelled, LongConsumer pace)
       throws InterruptedException {
     boolean compacted = true;
-    if (wantsFull()) {
-      compactAll(shard, cancelled, pace);
-    } else if (shard.mayHaveGarbage() && (space.severity() > 0 || !shard.needsCompaction())) {
-      compacted = shard.shedGarbage(cancelled, pace);
-    } else if (shard.needsCompaction()) {
-      shard.compact(cancelled, pace);
+    if (awaitsRoom()) {
+      shard.compactBySize(cancelled, pace);
     } else {
-      compacted = false;
+      compacted = runIfThereIsRoom(shard, space, cancelled, pace);
     }
     Load waiting = load.get();
     if (compacted && waiting != null) {
       waiting.waited().set(true);
     }
     return compacted;
+  }
+
+  /** Small files are merged meanwhile, since a shard that has too many refuses writes. */
+  private boolean awaitsRoom() {
+    NoRoom failed = noRoom;
+    return failed != null && !failed.retry().hasPassed();
+  }
+
+  private boolean runIfThereIsRoom(
+      Shard shard, StorageSpace space, BooleanSupplier cancelled, LongConsumer pace)
+      throws InterruptedException {
+    NoRoom before = noRoom;
+    try {
+      boolean compacted = runFirstDue(shard, space, cancelled, pace);
+      noRoom = null;
+      return compacted;
+    } catch (StorageException e) {
+      if (e.reason() != StorageException.Reason.FULL) {
+        throw e;
+      }
+      int inARow = before == null ? 1 : before.inARow() + 1;
+      // At random, or servers that have taken each other's room would try again together.
+      Duration pause = AFTER_NO_ROOM.after(inARow, environment.random());
+      noRoom = new NoRoom(inARow, Deadline.after(environment, pause));
+      return false;
+    }
+  }
+
+  private boolean runFirstDue(
+      Shard shard, StorageSpace space, BooleanSupplier cancelled, LongConsumer pace)
+      throws InterruptedException {
+    if (wantsFull()) {
+      compactAll(shard, cancelled, pace);
+    } else if (shard.mayHaveGarbage() && (space.severity() > 0 || !shard.needsCompaction())) {
+      return shard.shedGarbage(cancelled, pace);
+    } else if (shard.needsCompaction()) {
+      shard.compact(cancelled, pace);
+    } else {
+      return false;
+    }
+    return true;
   }
 
   private boolean wantsFull() {

@@ -84,7 +84,7 @@ final class CompactionScheduler {
       boolean isIdle = !running.isRunning(sight.hosted());
       boolean isDue = !sight.hosted().isLeaving() && own.isDue(sight.shard(), space);
       if (isIdle) {
-        own.releaseLoad(isDue, environment.nanos());
+        own.releaseLoad(isDue);
       }
       if (isDue) {
         due.add(sight);

@@ -62,6 +62,13 @@ public final class CompactionPolicy {
     return choice(files, garbage).forGarbage;
   }
 
+  /** The same, but only for their number and sizes. It is not remembered, since few ask. */
+  public @Nullable CompactionPlan planBySize(List<SortedFile> files, Garbage garbage) {
+    List<SortedFile> byAge = CompactionPlan.byAge(files);
+    CompactionPlan wide = CompactionPlan.ofManySmall(byAge);
+    return wide != null ? wide : TimeWindows.plan(byAge, garbage.schema(), blockBytes);
+  }
+
   private synchronized Choice choice(List<SortedFile> files, Garbage garbage) {
     if (last == null || !last.holdsFor(files, garbage)) {
       long goodFor =

@@ -6,6 +6,7 @@ import static io.refloat.client.OperationRequest.createSnapshot;
 import static io.refloat.client.OperationRequest.deleteRange;
 import static io.refloat.client.OperationRequest.deleteSnapshot;
 import static io.refloat.client.OperationRequest.dropTable;
+import static io.refloat.client.OperationRequest.flushTable;
 import static io.refloat.client.OperationRequest.undropTable;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -31,7 +32,7 @@ class MakingRoomTest extends SnapshotTestCase {
   void deletingHalfOfAShardThatIsLargerThanTheReserveLetsWritesResume() {
     run(
         it -> {
-          Table table = createCompacted(it);
+          Table table = createCompacted(it, 20);
           leaveFree(it, 15 * MB);
           assertThat(it.cluster().status().getStorageFull()).isTrue();
 
@@ -47,7 +48,7 @@ class MakingRoomTest extends SnapshotTestCase {
   void soDoesARangeDeleteOnExhaustedDisks(boolean purging) {
     run(
         it -> {
-          Table table = createCompacted(it);
+          Table table = createCompacted(it, 20);
           table.write(noise(key(20), 2 * MB));
           leaveFree(it, 7 * MB);
 
@@ -64,7 +65,7 @@ class MakingRoomTest extends SnapshotTestCase {
   void aRewriteOfFilesThatASnapshotKeepsLeavesTheReserveAlone() {
     run(
         it -> {
-          createCompacted(it);
+          createCompacted(it, 20);
           it.run(createSnapshot("large", "s"));
           it.cluster().sleep(Duration.ofSeconds(30));
           leaveFree(it, 7 * MB);
@@ -77,6 +78,29 @@ class MakingRoomTest extends SnapshotTestCase {
           it.run(deleteSnapshot("s"));
           it.cluster().sleep(Duration.ofSeconds(90));
           assertThat(it.cluster().status().getStorageFull()).as("storage is full").isFalse();
+        });
+  }
+
+  /** Disks are short but take writes, and what stays of the shard is more than they have left. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRewriteThatCannotFitLetsSmallFilesBeMerged(boolean overwrites) {
+    run(
+        it -> {
+          Table table = createCompacted(it, 40);
+          leaveFree(it, 20 * MB);
+          for (int row = 0; row < 18; row++) {
+            table.write(overwrites ? noise(key(row), 1) : RowChange.of(key(row)).deleteRow());
+          }
+
+          for (int row = 0; row < 150; row++) {
+            it.put("large", "small" + row);
+            it.run(flushTable("large"));
+            it.cluster().sleep(Duration.ofSeconds(2));
+          }
+
+          assertThat(it.files()).hasSizeLessThan(30);
+          assertThat(it.rows("large")).hasSize(overwrites ? 190 : 172);
         });
   }
 
@@ -140,8 +164,8 @@ class MakingRoomTest extends SnapshotTestCase {
   }
 
   /** Its logs have gone, so that they free nothing later. */
-  private static Table createCompacted(Session it) throws InterruptedException {
-    Table table = createLarge(it, 20);
+  private static Table createCompacted(Session it, int rows) throws InterruptedException {
+    Table table = createLarge(it, rows);
     it.run(compactTable("large"));
     it.cluster().restartAll(it.cluster().storage);
     it.cluster().sleep(Duration.ofSeconds(60));
