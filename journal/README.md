@@ -149,6 +149,7 @@ The rest of this page lists every decision, by area.
 - [Loops that poll before they sleep](decisions/polling-loops.md)
 - [Reads that pass the router's lock](decisions/direct-reads.md)
 - [Finding another way to a peer](decisions/relay.md). A tunnel through one other node.
+- [A request has one state machine, and a server's queue one owner](decisions/client-routing.md). It replaces direct reads.
 
 ## Memory and overload
 
@@ -191,6 +192,8 @@ The rest of this page lists every decision, by area.
 - [A unit of milliseconds](decisions/millisecond-unit.md), and a version for each increment
 - [Appends, comparisons and tests on a column](decisions/appends-and-column-tests.md)
 - [Disabled and read-only tables, and attributes](decisions/table-settings.md)
+- [HBase's API, on our own client](decisions/hbase-api.md)
+- [The gateway refuses Google's adapter for HBase](decisions/no-hbase-adapter.md). Its repairs left four known wrong answers, and deleting them alone would have added silent ones.
 
 ## Operating and building
 

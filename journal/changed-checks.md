@@ -583,3 +583,25 @@ It now counts at the moment of the silence. Both waits and all limits are unchan
 
 - UnlistedCoordinatorTest.aListedCoordinatorTakesOverFromOneThatNobodyCanFind: servers now learn the spare's address, so the test also drops their calls to it. Same assertions. Two new cases show that they find it otherwise.
 - SnapshotTrial: a third of the trials first disable the table or make it read-only.
+
+## The client's routing and pages
+
+- `OfferedPageTest` and 19 tests of `ScannerTest` tested how the scanner guessed who had a page. `PageTest` loses every page in nine ways, the known bug's among them, and also counts the requests. The test of an interrupt moved there. `ArchitectureTest` lost its exemption for `OfferedPage`.
+- `CombiningLockTest` went with its class. `JvmErrorsTest` (an error at each call to the environment) and `RealThreadsTest` (real races and overflows) test the same promises through the public API.
+- `ServerBatchersTest` went with its class. One case is in `ServerBatcherTest`, and two are in `LingerTest`, through the public API.
+- `DirectReadsTest` is now `AwaitedReadsTest`, with the same assertions.
+- `AbandonedWriteTest.writesThatAreGivenUp...` lets 1 ms of simulated time pass before its collection, since a queue now drops them on its own thread. The assertion is the same.
+- The planted bugs `retry-renumbered`, `wide-row-torn` and `tombstone-cuts-row` were moved to the new classes.
+
+## The end of Google's adapter for HBase
+
+- `ForeignClientsTest`: the 34 tests that ran `bigtable-hbase` are removed, 17 of them expected failures, and four of `LibraryQuirksTest`. They tested repairs that are deleted. `LibraryQuirksTest.theAdapterForHBaseIsRefusedAndChangesNothing` checks the refusal, and `SameAnswersAsHBaseTest` the answers of HBase's API.
+- The gateway's `RackLossTest` has two clients, not three. `io.refloat.hbase.FaultsTest` takes HBase's API through a lost rack.
+- `GranularityTestCase`'s four puts at a shown millisecond go through the Java client's `putInPlaceOfAny`, which the gateway used to call. Same assertions.
+- `ClientLibraryTest`: a proxy's user agent is now refused outright, where it got some refusals.
+- `LiveCopyTest` moved to clients/hbase, with the same assertions, on a table of microseconds rather than milliseconds.
+- `test-release.sh` puts HBase 2.6.4's own jars, not the adapter's, before the shaded client.
+
+## A drill's result
+
+`DrillSubcommandTest` compares a whole result, which gained `own_clock` and `evidence`. It now expects both, and the rest is unchanged.

@@ -28,9 +28,6 @@ These have the most to teach:
 | E26 | [On HDFS with many DataNodes, finding one cut link forgets another](hdfs-cut-links-undo-each-other.md) | open |
 | E40 | [On HDFS, writes stop while a disk that cannot be avoided is very slow](hdfs-stops-on-a-needed-disk-that-is-very-slow.md) | open |
 | N36 | [A wide row's read begins again whenever its shard moves](wide-row-begins-again-after-a-move.md) | open |
-| GW6, N4, CN16, CN24 | [HBase's filters were applied in another order than HBase's](hbase-client-reorders-filters.md). [More requests that `bigtable-hbase` alters were answered wrongly](hbase-client-drops-empty-bounds.md) | fixed where a gateway can tell |
-| CN25, BG3 | [`bigtable-hbase` loses ranges of rows and pages](hbase-client-loses-ranges-and-pages.md) | one of six is refused, and the rest are open |
-| CN30 | [`bigtable-hbase` drops an empty bound of a range of columns](hbase-client-drops-one-empty-bound.md) | open |
 | CN28 | [Retries starve a near caller's large write](retries-starved-a-busy-row.md#what-is-left) | open |
 | F3, K3 | [A log that was written on two copies needs both after a restart](log-on-two-copies-needs-both.md). [On three racks, spares that were never used blocked every fence](unused-spares-blocked-the-fence.md) | the first is open, and the second fixed |
 | F43 | [Two members of the catalog swap addresses](catalog-members-swap-addresses.md) | not reproduced |
@@ -57,7 +54,6 @@ These have the most to teach:
 | K25 | [A catalog that is starved of processors commits nothing for a minute](starved-catalog-commits-nothing.md) | the limit on elections is fixed |
 | OT10, UN1, BS1 | [The index of backups and their folders disagreed](index-and-folders-disagreed.md) | OT10 is fixed in part, and the others are fixed |
 | BS3 | [A drop on exhausted disks gets a healthy server evicted](drop-without-room-evicts-a-server.md) | fixed in part |
-| BH4 | [Some of HBase's lists of filters get other answers than in HBase](hbase-filter-lists-differ.md) | fixed in part |
 | K39 | [A coordinator on the wrong storage misled new clients](coordinator-on-the-wrong-storage.md). [Two nodes could run under one name](two-nodes-under-one-name.md) | fixed in part; the rest is in the fault model |
 | ST10 | [A writer waited for the catalog though it had a spare that needed none](late-claim-stopped-the-writer.md) | fixed in part |
 | CN7 | [A write to a table that had been made again was told that it was dropped](write-to-a-new-table-not-found.md) | fixed in part |
@@ -101,6 +97,12 @@ These have the most to teach:
 
 | id | what happened | status |
 |---|---|---|
+| HP1 | [A gateway kept the pages that it had refused, and ran out of memory](refused-page-stayed-in-the-gateway.md) | fixed |
+| GR2 | [A long batch overloaded its own client](long-batch-overloaded-its-client.md) | fixed |
+| BH4 | [Some of HBase's lists of filters get other answers than in HBase](hbase-filter-lists-differ.md) | gone: the gateway refuses that adapter |
+| CN30 | [`bigtable-hbase` drops an empty bound of a range of columns](hbase-client-drops-one-empty-bound.md) | gone: the gateway refuses that adapter |
+| CN25, BG3 | [`bigtable-hbase` loses ranges of rows and pages](hbase-client-loses-ranges-and-pages.md) | gone: the gateway refuses that adapter |
+| GW6, N4, CN16, CN24 | [HBase's filters were applied in another order than HBase's](hbase-client-reorders-filters.md). [More requests that `bigtable-hbase` alters were answered wrongly](hbase-client-drops-empty-bounds.md) | gone: the gateway refuses that adapter |
 | GR4 | [An undo raised the least number of shards](undo-stopped-merging.md) | fixed |
 | GR1 | [Space that nobody referred to stayed for a month](space-that-nobody-referred-to.md) | fixed |
 | GX1 | [The drill dated cells by one clock, and judged them by another](drill-judged-expiry-by-another-clock.md) | fixed: the checker was wrong |

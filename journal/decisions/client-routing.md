@@ -59,7 +59,19 @@ The cores waited for the host for 270, 45 and 7 s in the old build's runs, and f
 The losses had two likely causes. The old path flushed the next call before it woke the callers whose answers had made room for it, and the new one did not. And one client's writes made 1.9 to 2.3 context switches each, against 1.4.
 Now a turn sends first, and a `Gathering` tells callers that a lane will not leave yet, so that they leave their mail without a wake.
 
-**Those two changes have not been timed.** So gets from many threads may still be slower than they were, and the next benchmark should begin there.
+With both, `1f8d6c22` and `421a3865` took turns on 32 quiet cores. That pair differs in more than the client, and the two changes were not timed apart.
+
+    ./refloat bench ycsb --records 200000 --each 10s --threads 64 --only A,C
+
+| | `421a3865` | `1f8d6c22` |
+|---|---|---|
+| gets, thousands a second | 50.5, 50.4, 54.5 | 48.6, 53.6, 52.4 |
+| the client's µs for each | 117, 113, 114 | **128, 122, 126** |
+| half gets and half puts, thousands a second | 32.1, 31.7, 31.4 | 30.8, 31.7, 33.0 |
+| the client's µs for each | 198, 195, 204 | 204, 197, 192 |
+| seconds that the cores waited for the host | 1.4, 0.9, 1.1 | 1.3, 5.3, 1.2 |
+
+So the rates are as they were, and a get costs the client a tenth more, most likely for the loss of direct reads. One client's asynchronous puts were not timed again.
 
 ## Checks
 

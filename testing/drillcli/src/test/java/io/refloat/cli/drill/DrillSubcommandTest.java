@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.grpc.Status;
 import io.refloat.cli.ChildJvm;
 import io.refloat.cli.Invocation;
@@ -37,11 +38,13 @@ class DrillSubcommandTest {
 
     assertThat(drill.exitCode()).isEqualTo(1);
     assertThat(drill.err()).contains("failed with seed 7: a write was lost");
-    assertThat(drill.json())
+    var result = (ObjectNode) drill.json();
+    assertThat(result.remove("own_clock").has("steady")).isTrue();
+    assertThat(result)
         .hasToString(
             """
             {"ok":false,"seed":7,"violations":["a write was lost"],\
-            "acknowledged_writes":3,"fence_p99_ms":1.5}\
+            "acknowledged_writes":3,"fence_p99_ms":1.5,"evidence":[]}\
             """);
   }
 
