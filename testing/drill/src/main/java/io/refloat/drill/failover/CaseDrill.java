@@ -2,6 +2,7 @@ package io.refloat.drill.failover;
 
 import static io.refloat.drill.stage.Units.seconds;
 
+import io.refloat.drill.stage.DutyCycle;
 import io.refloat.drill.Drill;
 import io.refloat.drill.DrillRun;
 import io.refloat.drill.chaos.Fault;
@@ -99,7 +100,7 @@ record CaseDrill(FailoverCase subject, Duration hold) implements Drill {
     List<Node> victims = subject.victim().in(topology);
     boolean throttled = subject.fault() == FaultKind.SLOW_PROCESSOR;
     run.step("%s of %s; %s".formatted(subject.fault().label(), victims, topology));
-    var throttle = new Throttle(stage.cluster(), throttled ? victims : List.of());
+    var throttle = new DutyCycle(stage.cluster(), throttled ? victims : List.of(), FaultKind.STOPPED, FaultKind.RUNNING);
     Thread draining;
     try {
       if (!throttled) {

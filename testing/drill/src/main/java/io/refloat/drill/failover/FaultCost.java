@@ -27,11 +27,7 @@ public record FaultCost(long healthyEvicted, long takeovers, List<String> evicti
       ClusterStatus before,
       ClusterStatus after,
       Latencies waits) {
-    List<String> evictions =
-        after.getRecoveriesList().stream()
-            .filter(recovery -> !before.getRecoveriesList().contains(recovery))
-            .map(recovery -> recovery.getServer() + ": " + recovery.getCause())
-            .toList();
+    List<String> evictions = evictionsBetween(before, after);
     List<Node> wronged =
         healthy.stream()
             .filter(server -> incarnationOf(server, before) != incarnationOf(server, after))
@@ -46,6 +42,14 @@ public record FaultCost(long healthyEvicted, long takeovers, List<String> evicti
       violations.add(waits.failed() + " requests failed");
     }
     return new FaultCost(wronged.size(), after.getGeneration() - before.getGeneration(), evictions);
+  }
+
+  /** Each server that was declared dead, with the reason. */
+  public static List<String> evictionsBetween(ClusterStatus before, ClusterStatus after) {
+    return after.getRecoveriesList().stream()
+        .filter(recovery -> !before.getRecoveriesList().contains(recovery))
+        .map(recovery -> recovery.getServer() + ": " + recovery.getCause())
+        .toList();
   }
 
   private static long incarnationOf(Node server, ClusterStatus status) {

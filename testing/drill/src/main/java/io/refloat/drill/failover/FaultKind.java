@@ -21,7 +21,7 @@ public enum FaultKind {
   /** What the victims send to other nodes is lost. */
   CUT_OUTBOUND(Harm.ONE_WAY_PARTITION),
   LOSSY_LINK(Harm.LOSSY_LINKS),
-  /** Done by {@link Throttle}. */
+  /** The victims run for a tenth of the time. */
   SLOW_PROCESSOR(Harm.PAUSE),
   SLOW_DISK(Harm.SLOW_DISK),
   STALLED_DISK(Harm.SLOW_DISK),
@@ -40,6 +40,11 @@ public enum FaultKind {
   REJECTED_BY_FILE_NODES(Harm.REJECTED_CALLS);
 
   public static final int LOSS_PERCENT = 10;
+
+  /** Of a slow processor. No stop is long enough to pass for a death. */
+  static final Duration STOPPED = Duration.ofMillis(450);
+
+  static final Duration RUNNING = Duration.ofMillis(50);
 
   /** Too little to pass for a failed disk, which is the harder case. */
   private static final Duration SLOW_BY = Duration.ofMillis(300);

@@ -44,9 +44,7 @@ record AlarmCaseDrill(FalseAlarm alarm, FalseAlarmsPlan plan) implements Drill {
       ShardReturn.awaitLive(stage, stage.servers().stream().map(Node::name).toList());
       LoadReport report = stage.verify();
       ClusterStatus after = stage.admin().status();
-      for (Node dead : cluster.dead()) {
-        run.violations().add(dead + " exited by itself: " + cluster.lastWords(dead));
-      }
+      stage.requireAllRunning(run.violations());
       checkForRepeats(run, before, after);
       List<Node> healthy =
           stage.servers().stream()

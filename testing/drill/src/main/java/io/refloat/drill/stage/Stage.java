@@ -1,5 +1,6 @@
 package io.refloat.drill.stage;
 
+import io.refloat.drill.Violations;
 import io.grpc.Status;
 import io.refloat.client.RefloatClient;
 import io.refloat.drill.DrillRun;
@@ -65,6 +66,13 @@ public final class Stage extends Session {
         .filter(shard -> shard.server() != null && shard.server().getName().equals(server.name()))
         .map(Load::rowsOf)
         .toList();
+  }
+
+  /** Adds a violation for each node that is not running, though the drill did not end it. */
+  public void requireAllRunning(Violations violations) throws IOException {
+    for (Node dead : cluster.dead()) {
+      violations.add(dead + " exited by itself: " + cluster.lastWords(dead));
+    }
   }
 
   /** Asks until it answers. */

@@ -21,6 +21,7 @@ import picocli.CommandLine.Command;
       HostileCommand.class,
       FailoverCommand.class,
       FalseAlarmsCommand.class,
+      LimpCommand.class,
       RollingRestartCommand.class,
       SimulationCommand.class,
       WitnessCommand.class,
