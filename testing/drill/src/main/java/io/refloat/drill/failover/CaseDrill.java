@@ -2,7 +2,6 @@ package io.refloat.drill.failover;
 
 import static io.refloat.drill.stage.Units.seconds;
 
-import io.refloat.drill.stage.DutyCycle;
 import io.refloat.drill.Drill;
 import io.refloat.drill.DrillRun;
 import io.refloat.drill.chaos.Fault;
@@ -12,6 +11,7 @@ import io.refloat.drill.chaos.Troubles;
 import io.refloat.drill.history.Latencies;
 import io.refloat.drill.load.LoadPlan;
 import io.refloat.drill.load.LoadReport;
+import io.refloat.drill.stage.DutyCycle;
 import io.refloat.drill.stage.Stage;
 import io.refloat.drill.storage.CorruptDisks;
 import io.refloat.localcluster.LocalCluster;
@@ -100,7 +100,9 @@ record CaseDrill(FailoverCase subject, Duration hold) implements Drill {
     List<Node> victims = subject.victim().in(topology);
     boolean throttled = subject.fault() == FaultKind.SLOW_PROCESSOR;
     run.step("%s of %s; %s".formatted(subject.fault().label(), victims, topology));
-    var throttle = new DutyCycle(stage.cluster(), throttled ? victims : List.of(), FaultKind.STOPPED, FaultKind.RUNNING);
+    var throttle =
+        new DutyCycle(
+            stage.cluster(), throttled ? victims : List.of(), FaultKind.STOPPED, FaultKind.RUNNING);
     Thread draining;
     try {
       if (!throttled) {

@@ -24,6 +24,8 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 
 /**
@@ -41,6 +43,12 @@ final class BulkRows {
 
   /** How one member's part of a fill went. The rows that it names were not acknowledged. */
   record Sent(int rows, int[] failed, int[] refused) {}
+
+  /** What follows when every row of a batch has failed. */
+  private enum Refusals {
+    END_THE_FILL,
+    ARE_IGNORED
+  }
 
   BulkRows(
       Environment environment, Team team, Table table, Ledger ledger, SplittableRandom random) {
@@ -67,9 +75,40 @@ final class BulkRows {
         "fill",
         Math.min(writers.threads(), batches),
         batches,
-        batch -> written.sendBatch(part, batch, writers));
+        batch -> written.sendBatch(table, part, batch, writers, Refusals.END_THE_FILL));
     written.settle(team.gather("the end of a fill", Sent.class, List.of(written.sent())));
     return (long) written.fill.size() - written.failed.cardinality();
+  }
+
+  /**
+   * Fills through another client, heedless of refusals, until the rows run out or {@code stopping}
+   * says so. It adds those that are acknowledged to {@code done} as it goes. Not for a team.
+   */
+  void pour(
+      Table through,
+      Shares shares,
+      int rows,
+      int rowBytes,
+      Writers writers,
+      BooleanSupplier stopping,
+      LongAdder done)
+      throws InterruptedException {
+    Written written = begin(List.of(shares), rows, rowBytes);
+    // A row that is never sent must be as absent as one that was refused.
+    written.failed.set(0, rows);
+    written.refused.set(0, rows);
+    Fill.Part part = written.fill.partOf(0, 1);
+    Workers.run(
+        environment,
+        "pour",
+        writers.threads(),
+        Math.ceilDiv(rows, writers.batchRows()),
+        batch -> {
+          if (!stopping.getAsBoolean()) {
+            done.add(written.sendBatch(through, part, batch, writers, Refusals.ARE_IGNORED));
+          }
+        });
+    written.settled = true;
   }
 
   private synchronized Written begin(List<Shares> groups, long rowsEach, int rowBytes) {
@@ -135,7 +174,8 @@ final class BulkRows {
       this.format = ledger.format.withRowBytes(rowBytes);
     }
 
-    void sendBatch(Fill.Part part, int batch, Writers writers) {
+    /** Returns how many rows were acknowledged. */
+    int sendBatch(Table through, Fill.Part part, int batch, Writers writers, Refusals refusals) {
       int batchRows = writers.batchRows();
       long from = (long) batch * batchRows;
       int[] numbers =
@@ -148,17 +188,17 @@ final class BulkRows {
               .mapToObj(row -> format.put(row, numberFor(row)))
               .toList();
       try {
-        table.writeAll(changes);
-        note(numbers, Map.of());
+        through.writeAll(changes);
+        return note(numbers, Map.of());
       } catch (BatchException e) {
-        if (e.failures().size() == numbers.length) {
+        if (refusals == Refusals.END_THE_FILL && e.failures().size() == numbers.length) {
           throw e;
         }
-        note(numbers, e.failures());
+        return note(numbers, e.failures());
       }
     }
 
-    private synchronized void note(int[] numbers, Map<Integer, RefloatException> failures) {
+    private synchronized int note(int[] numbers, Map<Integer, RefloatException> failures) {
       for (int index = 0; index < numbers.length; index++) {
         Call.Outcome outcome = ledger.outcomeOf(failures.get(index));
         failed.set(numbers[index], outcome != Call.Outcome.OK);
@@ -168,6 +208,7 @@ final class BulkRows {
       int count = numbers.length - failures.size();
       ledger.acknowledgedWrites.add(count);
       ledger.acknowledgedBytes.add((long) count * rowBytes);
+      return count;
     }
 
     synchronized Sent sent() {

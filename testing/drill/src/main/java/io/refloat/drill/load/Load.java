@@ -290,6 +290,14 @@ public final class Load implements AutoCloseable {
     crew.start("operations-" + table.name(), () -> stream.run(chooser, pause, own));
   }
 
+  /** Starts a job that misbehaves through {@code own}, a client that stays the caller's. */
+  public Culprit startCulprit(Job job, RefloatClient own) {
+    Preconditions.checkState(team.size() == 1, "a team has no culprit");
+    var culprit = new Culprit(own.table(plan.table()), crew, ledger, bulk, random);
+    culprit.start(job, firstShards);
+    return culprit;
+  }
+
   /** Starts sending straight to a server for shards that it has now, whatever becomes of them. */
   public StraightTraffic sendStraightTo(String server, Network network) {
     return startStraight(server, network, StraightTraffic.Mix.READS_AND_WRITES);

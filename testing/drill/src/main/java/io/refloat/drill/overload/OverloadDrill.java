@@ -17,6 +17,7 @@ import io.refloat.drill.load.Load;
 import io.refloat.drill.load.LoadPlan;
 import io.refloat.drill.load.LoadReport;
 import io.refloat.drill.stage.NodeOptions;
+import io.refloat.drill.stage.ProcessorSplit;
 import io.refloat.drill.stage.Shape;
 import io.refloat.environment.Environment;
 import io.refloat.localcluster.LocalCluster;

@@ -1,9 +1,9 @@
 package io.refloat.drill.stage;
 
-import io.refloat.drill.Violations;
 import io.grpc.Status;
 import io.refloat.client.RefloatClient;
 import io.refloat.drill.DrillRun;
+import io.refloat.drill.Violations;
 import io.refloat.drill.history.RowRange;
 import io.refloat.drill.load.Load;
 import io.refloat.drill.load.LoadPlan;

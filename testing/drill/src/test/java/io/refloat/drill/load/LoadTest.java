@@ -23,6 +23,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -104,6 +105,55 @@ class LoadTest {
               .extracting(Violation::promise)
               .contains(flaw.caughtBy);
         });
+  }
+
+  /** The toy store knows no filters, so it cannot be right about the scans. */
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "SCANS")
+  void aCulpritThatIsStoppedInMidWorkMakesUpNoViolation(Job job) {
+    run(
+        1,
+        null,
+        ofSeconds(70),
+        rig -> {
+          Culprit culprit = misbehave(rig, job);
+          LoadReport report = rig.load.verify();
+          assertThat(report.violations()).isEmpty();
+          assertThat(culprit.done()).isPositive();
+          assertThat(report.latencies(culprit::sent).count())
+              .isEqualTo(job == Job.HOT_ROW ? culprit.done() : 0);
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "FLOOD, LOSES_A_BULK_ROW, LATEST_WRITE",
+    "BACKFILL, LOSES_A_BULK_ROW, LATEST_WRITE",
+    "HOT_ROW, DOUBLES_AN_INCREMENT, EXACTLY_ONCE",
+    "SCANS, , COMPLETE_SCAN"
+  })
+  void aWrongAnswerToACulpritIsCaught(Job job, @Nullable Flaw flaw, Promise broken) {
+    run(
+        1,
+        flaw,
+        ofSeconds(70),
+        rig -> {
+          if (job == Job.SCANS) {
+            rig.load.fill(List.of(rig.ranges()), 10, 100);
+          }
+          misbehave(rig, job);
+          assertThat(rig.load.verify().violations())
+              .extracting(Violation::promise)
+              .containsOnly(broken);
+        });
+  }
+
+  private static Culprit misbehave(Rig rig, Job job) throws InterruptedException {
+    Culprit culprit = rig.load.startCulprit(job, rig.client);
+    while (culprit.done() < 500) {
+      rig.sleep(ofMillis(1));
+    }
+    return culprit;
   }
 
   @Test

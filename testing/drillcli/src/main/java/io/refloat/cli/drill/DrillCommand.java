@@ -32,6 +32,7 @@ import picocli.CommandLine.Command;
       SteadyCommand.class,
       CapacityCommand.class,
       OverloadCommand.class,
+      NeighboursCommand.class,
       PausesCommand.class,
       StorageDrillCommand.class,
       HistoryCommand.class

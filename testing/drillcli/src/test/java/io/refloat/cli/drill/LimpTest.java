@@ -16,7 +16,9 @@ class LimpTest {
 
   @Test
   void aServerAtATenthOfItsSpeedGivesNoWrongAnswer() throws IOException {
-    String command = "drill limp --only slow-server --warm-up 2s --hold 3s" + " --writes-per-s 300 --clients 3 --json --scratch ";
+    String command =
+        "drill limp --only slow-server --warm-up 2s --hold 3s"
+            + " --writes-per-s 300 --clients 3 --json --scratch ";
     Invocation drill = Invocation.inProcess((command + scratch).split(" "));
 
     assertThat(drill.exitCode()).as(drill.out() + drill.err()).isZero();

@@ -1,4 +1,4 @@
-package io.refloat.drill.overload;
+package io.refloat.drill.stage;
 
 import io.refloat.localcluster.LocalCluster;
 import io.refloat.localcluster.Node;
@@ -12,10 +12,10 @@ import java.util.stream.Stream;
 
 /**
  * Keeps a cluster to one half of this process's processors, and this process to the other. Real
- * clients have machines of their own. On shared processors, the work of making three times the load
- * would be taken from the cluster, and counted against it.
+ * clients have machines of their own. On shared processors, the work of making a heavy load would
+ * be taken from the cluster, and counted against it.
  */
-final class ProcessorSplit {
+public final class ProcessorSplit {
   private static final String ALLOWED = "Cpus_allowed_list:";
   private static final Path STATUS = Path.of("/proc/self/status");
 
@@ -26,7 +26,8 @@ final class ProcessorSplit {
   }
 
   /** Does nothing where the system cannot, or there is only one processor. */
-  static ProcessorSplit between(LocalCluster cluster) throws IOException, InterruptedException {
+  public static ProcessorSplit between(LocalCluster cluster)
+      throws IOException, InterruptedException {
     var split = new ProcessorSplit(allowed());
     int half = split.ofCluster();
     if (half > 0) {
@@ -39,12 +40,12 @@ final class ProcessorSplit {
   }
 
   /** How many processors the cluster has to itself, which is zero if they are shared. */
-  int ofCluster() {
+  public int ofCluster() {
     return all.size() / 2;
   }
 
   /** Gives this process all of them again. */
-  void end() throws IOException, InterruptedException {
+  public void end() throws IOException, InterruptedException {
     if (ofCluster() > 0) {
       pin(ProcessHandle.current().pid(), all);
     }

@@ -1,0 +1,2 @@
+/** Has one caller misbehave, and measures what that costs the others. */
+package io.refloat.drill.neighbours;
