@@ -50,7 +50,7 @@ class BrownoutTest {
   @Test
   void badSecondsAddUpThoughGoodOnesLieBetween() {
     for (int second = 0; second < 5; second++) {
-      add(10, second * 1_000, second % 2 == 0 ? 200 : 2, Outcome.OK);
+      add(10, second * 1_000L, second % 2 == 0 ? 200 : 2, Outcome.OK);
     }
 
     assertThat(over(5_000).seconds()).isEqualTo(3);
