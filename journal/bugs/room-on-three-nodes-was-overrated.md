@@ -39,7 +39,7 @@ No estimate is the cure, though. A restore is admitted until disks would be *ful
 Now, whenever an undo is due for lack of room, the running restores are rolled back instead, and undos are spared until 30 s after the last one ran, so that the freed room shows (`RunningRestores`).
 Having servers stop copying on short disks was the smaller change, but would refuse restores where there is no undo to lose, and the undo's 5 s of patience end before the copies are swept.
 
-A restore that has completed is a table like any other, to which undo gives way as the manual says.
+On real disks that was [not yet enough](rolled-back-restore-still-cost-the-undo.md). A restore that has completed is a table like any other, to which undo gives way as the manual says.
 `BackupLimitsTest.aRestoreThatLeavesDisksShortGivesWayBeforeAnotherTablesUndo` failed without the rule, and the last case of `RoomInRacksTest` was an expected failure.
 
 ## Tests

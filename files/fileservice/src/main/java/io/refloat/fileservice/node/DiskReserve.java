@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,11 +31,16 @@ final class DiskReserve implements Disk, AutoCloseable {
   /** Whatever filled the disk may still be running, and take all that is freed and left over. */
   private static final long SPARE_BYTES = 16 << 10;
 
+  private static final Duration LONGEST_BY_MARGIN = Duration.ofSeconds(10);
+
   private final Disk disk;
   private final Path folder;
   private final Ballast ballast;
   private final AtomicLong unmeasuredBytes = new AtomicLong();
   private volatile Reading last;
+
+  /** When it was last not scarce by the margin alone. Guarded by this. */
+  private long rightNanos;
 
   /** What one look at the disk found. */
   record Reading(DiskSpace room, Space space) {}
@@ -65,6 +71,21 @@ final class DiskReserve implements Disk, AutoCloseable {
               wasFull ? "has room again" : "is full but for its reserve",
               space.freeBytes() >> 20,
               space.totalBytes() >> 20);
+    }
+    return last;
+  }
+
+  /**
+   * The same, for a caller that looks regularly. A disk that is scarce only by the margin stops
+   * saying so after a while, since undo snapshots are deleted for as long as it does.
+   */
+  synchronized Reading measureAt(long nowNanos) {
+    Space space = measure().space;
+    DiskSpace withoutMargin = DiskSpace.AMPLE.after(space);
+    if (last.room != DiskSpace.SCARCE || withoutMargin == DiskSpace.SCARCE) {
+      rightNanos = nowNanos;
+    } else if (nowNanos - rightNanos >= LONGEST_BY_MARGIN.toNanos()) {
+      last = new Reading(withoutMargin, space);
     }
     return last;
   }

@@ -135,7 +135,7 @@ final class FileNodeHeartbeats {
 
   private void beat(NodeInfo self, RepairThrottle pace) {
     Map<SegmentId, Long> reports = new HashMap<>(unreported);
-    DiskReserve.Reading disk = folder.disk().measure();
+    DiskReserve.Reading disk = folder.disk().measureAt(environment.nanos());
     lastSpace = disk.space();
     var heartbeat = NodeHeartbeat.newBuilder().setNode(self);
     heartbeat

@@ -149,6 +149,25 @@ class FullDisksTest extends FaultScenario {
     storage.delete(PATH);
   }
 
+  /**
+   * Or a restore that is rolled back leaves them short, and costs the undo that it should spare.
+   */
+  @Test
+  void disksThatWereShortForAMomentDoNotStaySoWithTheRoomThatTheyHadBefore() {
+    LocalFileService service = start(3, 1);
+    FileService storage = service.connect();
+    for (LocalNode node : service.nodes()) {
+      File ballast = node.folder().resolve("ballast").toFile();
+      await().atMost(PATIENCE).until(() -> ballast.length() == node.disk().ballastBytes());
+      node.disk().leaveFree(190 * MIB); // a fifth of the disk is 205
+    }
+    await().atMost(PATIENCE).until(() -> storage.space().isShort());
+
+    service.nodes().forEach(node -> node.disk().leaveFree(220 * MIB));
+
+    await().atMost(PATIENCE).until(() -> !storage.space().isShort());
+  }
+
   /** Without this, a flood would be through a small reserve before the catalog's news had come. */
   @Test
   void aWriterHearsThatDisksAreFullFromTheNodesThemselves() {
