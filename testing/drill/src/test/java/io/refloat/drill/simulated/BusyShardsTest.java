@@ -26,6 +26,7 @@ import io.refloat.protocol.admin.Operation;
 import io.refloat.storage.memory.Faults;
 import java.time.Duration;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -64,6 +65,41 @@ class BusyShardsTest extends SnapshotTestCase {
           it.cluster().sleep(Duration.ofSeconds(2));
           assertThat(storedBytes(it)).as("the stored bytes").isLessThan(2L * LOADED_BYTES);
         });
+  }
+
+  @Test
+  void aLoadThatWaitsForAStuckCompactionHoldsUpNoWriteAndCanBeCancelled() {
+    run(
+        it -> {
+          loadNoise(it);
+          var slow = new Faults.Fate.Succeed(Duration.ofMillis(300), Duration.ZERO);
+          it.cluster().serverFaults = Faults.on(Faults.Call.READ_FILE, "", slow);
+          loadNoise(it); // the compaction that this makes due is still reading
+          it.delayFiles(Duration.ofMinutes(5));
+          it.cluster().sleep(Duration.ofSeconds(5));
+          it.delayFiles(Duration.ZERO);
+          var third = inBackground(it, () -> loadNoise(it));
+          it.cluster().sleep(Duration.ofMinutes(1));
+          Operation waiting = it.admin().operations(true).getLast();
+          assertThat(waiting.getKind()).isEqualTo("attach_files");
+          it.put("t", "0");
+
+          it.admin().cancel(waiting.getId());
+
+          it.cluster().await("the load has ended", third::isDone);
+          it.put("t", "2");
+          it.run(splitShard("t", copyFromUtf8("2")));
+          loadNoise(it);
+          assertThat(it.rows("t")).containsExactly("0", "1", "2", "3", "4", "7", "9", "c");
+        });
+  }
+
+  private static void loadNoise(Session it) {
+    var value = new byte[LOADED_BYTES];
+    new Random(1).nextBytes(value);
+    try (BulkLoad load = BulkLoadTest.begin(it, "t")) {
+      load.put(copyFromUtf8("3"), "f", Q, ByteString.copyFrom(value)).commit();
+    }
   }
 
   private static long storedBytes(Session it) {
