@@ -26,7 +26,7 @@ That allows one range for each edit and column, and loses the order by sequence,
 
 **Most deletes read nothing.** A range from 0 cannot bring a version back, since whatever hides a survivor lies above it and survives too. That covers HBase's plain deletes. Nor can any range in a family with no limit.
 
-**The others** go down each column that they reach, as far as the limit, and copy no values (`DeleteSearch`). If they delete something there, they add the gaps between the survivors that hold a dead version.
+**The others** go down each column that they reach, as far as the limit, and copy no values (`DeleteSearch`). If they delete something there, they add the gaps between the survivors that may hold a dead version.
 A first thought was to add only "everything below the last survivor". That is wrong once a limit has been raised: what the old limit hid can lie *between* visible versions.
 Whole gaps are taken, so a later tombstone covers an earlier one, and a flush keeps just one.
 
@@ -34,11 +34,13 @@ Whole gaps are taken, so a later tombstone covers an earlier one, and a flush ke
 
 **The newest version** is resolved against the row as it was before the change, which is what HBase does. A caller that sends its puts first and its deletes last then gets HBase's rule that a delete hides the puts of its own batch.
 
+**A rewrite that ends before such a delete counts no versions** if the limits may have changed since. The first design lacked this, and took only the gaps in which it found a dead version. [Both were wrong](../bugs/deletes-by-time-met-rewrites.md).
+
 ## Costs and limits
 
 - A read goes through every tombstone with ranges in its row's scopes that is later than the last plain one. On a hot row of a shard with future cells, they pile up until a flush. Reads count them as dead cells, which brings that flush about (`DeletesByTimeTest`).
   A get over 10,000 deletes through now took 2,100 to 2,500 µs with a future cell in the shard, and 9 to 42 µs without one, when they are written as plain tombstones (`ShardBenchmark`, four runs).
-- A delete of a family's version needs a tombstone for each column that loses a version and still stores a dead one. Past 16 MB of those it is refused. That takes some 400,000 such columns in one row, and a compaction cures it.
+- A delete of a family's version needs a tombstone for each column that loses a version while it is at its limit. Past 16 MB of those it is refused. That takes some 400,000 such columns in one row.
 - A change cannot read a column after deleting from it by time. It would need the next surviving version, at each point in the list. Neither HBase nor Bigtable needs that.
 - `Garbage` reckons such a tombstone as a whole delete, so it may compact sooner than it need.
 

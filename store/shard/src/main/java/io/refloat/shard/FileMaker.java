@@ -6,6 +6,7 @@ import io.refloat.shard.budget.MemoryBudget.Use;
 import io.refloat.shard.budget.MemoryMeter;
 import io.refloat.shard.cells.CellCursor;
 import io.refloat.shard.cells.MergedCursor;
+import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.cells.StoredCell;
 import io.refloat.shard.compaction.CompactionFilter;
 import io.refloat.shard.compaction.CompactionPlan;
@@ -34,6 +35,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
@@ -53,8 +55,12 @@ final class FileMaker {
   private final Queue<StoragePath> abandoned;
   private final long reserveBytes;
 
+  /** Whether a rewrite of the edits up to one may count versions. */
+  private final Predicate<Sequence> mayCount;
+
+  /** For a shard that is being opened, and does not yet know its deletes. */
   FileMaker(ShardContext context, ShardHost host, ShardSchema schema, KeyRange range) {
-    this(context, host, schema, range, new ConcurrentLinkedQueue<>(), 0);
+    this(context, host, schema, range, new ConcurrentLinkedQueue<>(), 0, _ -> false);
   }
 
   private FileMaker(
@@ -63,7 +69,9 @@ final class FileMaker {
       ShardSchema schema,
       KeyRange range,
       Queue<StoragePath> abandoned,
-      long reserveBytes) {
+      long reserveBytes,
+      Predicate<Sequence> mayCount) {
+    this.mayCount = mayCount;
     this.reserveBytes = reserveBytes;
     this.abandoned = abandoned;
     this.context = context;
@@ -74,13 +82,22 @@ final class FileMaker {
 
   /** For files that speak only for some of the shard's rows. */
   FileMaker within(KeyRange part) {
-    return new FileMaker(context, host, schema, range.intersect(part), abandoned, reserveBytes);
+    return new FileMaker(context, host, schema, range.intersect(part), abandoned, reserveBytes, mayCount);
+  }
+
+  FileMaker knowing(EarlierDeletes deletes) {
+    return new FileMaker(context, host, schema, range, abandoned, reserveBytes, deletes::allPrecede);
+  }
+
+  /** Whether a rewrite of these alone could drop the versions that are past their limits. */
+  boolean mayCountVersionsIn(List<SortedFile> files) {
+    return mayCount.test(files.stream().map(SortedFile::newest).reduce(Sequence.FIRST, Sequence::max));
   }
 
   /** For files that may use so much of storage's reserve. That is asked only if room is short. */
   FileMaker usingReserve(LongSupplier bytes) {
     return context.storage().space().severity() > 0
-        ? new FileMaker(context, host, schema, range, abandoned, bytes.getAsLong())
+        ? new FileMaker(context, host, schema, range, abandoned, bytes.getAsLong(), mayCount)
         : this;
   }
 
@@ -192,10 +209,12 @@ final class FileMaker {
       UnaryOperator<StoredCell> ofKept,
       BooleanSupplier cancelled) {
     var filter = new CompactionFilter(schema.get(), host.agreed(), horizons, reach);
+    List<CellCursor> sources = inputs.apply(ReadScope.waiting(meter));
+    if (!mayCount.test(sources.stream().map(CellCursor::newest).reduce(Sequence.FIRST, Sequence::max))) {
+      filter.countNoVersions();
+    }
     long largestCell = 0;
-    var cells =
-        new MergedCursor(
-            inputs.apply(ReadScope.waiting(meter)), StoredCell.beforeRow(range.start()));
+    var cells = new MergedCursor(sources, StoredCell.beforeRow(range.start()));
     for (StoredCell cell = cells.current();
         cell != null && cell.isBeforeEndOf(range);
         cells.next(), cell = cells.current()) {

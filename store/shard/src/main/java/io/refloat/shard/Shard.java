@@ -78,8 +78,9 @@ public final class Shard {
     writes = new WritePath(context, host, schema, opening, contents, inFlight, history);
     horizons = writes.horizons();
     barrier = new ReadBarrier(writes, inFlight);
-    runs = new RunMaker(context, opening, contents, files);
-    upkeep = new ShardMaintenance(host, contents, writes, files, opening);
+    FileMaker rewrites = files.knowing(writes.deletes());
+    runs = new RunMaker(context, opening, contents, rewrites);
+    upkeep = new ShardMaintenance(host, contents, writes, rewrites, opening);
     upkeep.replaced(opening.givenUp(), salvaged);
   }
 

@@ -74,7 +74,6 @@ final class ShardLoader {
             left,
             runs,
             ofLostRuns,
-            opening.inheritsFromBefore(recorded),
             memoryBytes,
             cancelled);
     Sequence filed =

@@ -208,8 +208,14 @@ final class ShardMaintenance {
     compacting.lockInterruptibly();
     try {
       CompactionPlan plan = bySize ? planBySize() : compactionPlan();
-      if (plan != null) {
-        compactWhatFits(plan, plan.equals(planForGarbage()), cancelled, pace);
+      if (plan == null) {
+        return;
+      }
+      boolean isForGarbage = plan.equals(planForGarbage());
+      if (isForGarbage && !bySize) {
+        compactForGarbage(plan, cancelled, pace);
+      } else {
+        compactWhatFits(plan, isForGarbage, cancelled, pace);
       }
     } finally {
       compacting.unlock();
@@ -237,7 +243,7 @@ final class ShardMaintenance {
     try {
       CompactionPlan plan = planForGarbage();
       if (plan != null) {
-        compactWhatFits(plan, true, cancelled, pace);
+        compactForGarbage(plan, cancelled, pace);
         return true;
       }
       GarbageSurvey survey = surveyOf(contents.current().files());
@@ -251,6 +257,17 @@ final class ShardMaintenance {
       return false;
     } finally {
       compacting.unlock();
+    }
+  }
+
+  /** Files that a later delete keeps from counting their versions would keep their garbage too. */
+  private void compactForGarbage(CompactionPlan plan, BooleanSupplier cancelled, LongConsumer pace)
+      throws InterruptedException {
+    if (plan.inputs().stream().allMatch(files.garbage()::isAllDead)
+        || files.mayCountVersionsIn(plan.inputs())) {
+      compactWhatFits(plan, true, cancelled, pace);
+    } else {
+      compactAll(cancelled, pace);
     }
   }
 
@@ -268,7 +285,7 @@ final class ShardMaintenance {
 
   /** Files that are flushed meanwhile may be left out, or it might never end. */
   void compactAll(BooleanSupplier cancelled, LongConsumer pace) throws InterruptedException {
-    if (isOutOfOrder()) {
+    if (isOutOfOrder() || !files.mayCountVersionsIn(contents.current().files())) {
       flush(cancelled);
     }
     compacting.lockInterruptibly();

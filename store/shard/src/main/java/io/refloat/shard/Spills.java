@@ -40,19 +40,19 @@ final class Spills {
   }
 
   /** {@code table} is called on the file's thread, and takes at most {@code heapBytes}. */
-  void begin(Supplier<Memtable> table, long heapBytes, CompactionScope reach) {
+  void begin(Supplier<Memtable> table, long heapBytes) {
     if (underWay.size() == MOST_AT_ONCE) {
       awaitOldest();
     }
     CompletableFuture<SortedFile> file =
         CompletableFuture.supplyAsync(
-            () -> write(table.get(), reach), work -> environment.startDedicated("spill", work));
+            () -> write(table.get()), work -> environment.startDedicated("spill", work));
     underWay.add(new Spill(heapBytes, file));
     heldBytes += heapBytes;
   }
 
-  private SortedFile write(Memtable table, CompactionScope reach) {
-    return files.write(_ -> List.of(table.cursor(Long.MAX_VALUE)), reach, NO_CHECKPOINT, cancelled);
+  private SortedFile write(Memtable table) {
+    return files.write(_ -> List.of(table.cursor(Long.MAX_VALUE)), CompactionScope.SCATTERED, NO_CHECKPOINT, cancelled);
   }
 
   boolean haveBegun() {

@@ -1,7 +1,6 @@
 package io.refloat.shard;
 
 import io.refloat.shard.cells.ByteReader;
-import io.refloat.shard.compaction.CompactionScope;
 import io.refloat.shard.edit.EditScanner;
 import io.refloat.shard.edit.HistoryEntry;
 import io.refloat.shard.file.SortedFile;
@@ -46,7 +45,6 @@ final class WalReplay {
   private final @Nullable WalBackedEdits left;
   private final List<SortedFile> runs;
   private final List<SortedFile> salvaged;
-  private final boolean precedesFiles;
   private final long memoryBytes;
   private final long tableBytes;
   private final BooleanSupplier cancelled;
@@ -67,14 +65,12 @@ final class WalReplay {
       @Nullable WalBackedEdits left,
       List<SortedFile> runs,
       List<SortedFile> salvaged,
-      boolean precedesFiles,
       long memoryBytes,
       BooleanSupplier cancelled) {
     this.history = history;
     this.spills = spills;
     this.left = left;
     this.runs = runs;
-    this.precedesFiles = precedesFiles;
     this.salvaged = salvaged;
     this.memoryBytes = memoryBytes;
     this.tableBytes = Math.max(memoryBytes / TABLES_IN_MEMORY, SMALLEST_TABLE_BYTES);
@@ -169,13 +165,13 @@ final class WalReplay {
   /** A sorted table needs no scratch, so sorting it early may leave room enough for the rest. */
   private void cutTable() {
     if (spills.haveBegun()) {
-      spills.begin(building::build, building.peakBytes(), reachOfSpills());
+      spills.begin(building::build, building.peakBytes());
     } else {
       keep(building.build());
     }
     building = new ReplayedMemtable.Builder();
     if (left == null && keptBytes > memoryBytes - memoryBytes / TABLES_IN_MEMORY) {
-      kept.forEach(table -> spills.begin(() -> table, table.heapBytes(), reachOfSpills()));
+      kept.forEach(table -> spills.begin(() -> table, table.heapBytes()));
       kept.clear();
       keptBytes = 0;
     }
@@ -185,13 +181,6 @@ final class WalReplay {
   private void keep(Memtable table) {
     kept.add(table);
     keptBytes += table.heapBytes();
-  }
-
-  /** The runs of one epoch lie between its replayed edits and those of the epoch before. */
-  private CompactionScope reachOfSpills() {
-    return runs.isEmpty() && salvaged.isEmpty() && !precedesFiles
-        ? CompactionScope.UNBROKEN
-        : CompactionScope.SCATTERED;
   }
 
   RecoveredEdits finish() {

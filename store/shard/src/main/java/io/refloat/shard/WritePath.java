@@ -20,6 +20,7 @@ import io.refloat.shard.model.InvalidRequestException;
 import io.refloat.shard.model.KeyRange;
 import io.refloat.shard.model.LoadTimestamp;
 import io.refloat.shard.model.Outcome;
+import io.refloat.shard.model.Schema;
 import io.refloat.storage.LogWriter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -78,6 +79,7 @@ final class WritePath {
   private final WriteHistory history;
   private final TimestampPicker timestamps;
   private final JudgedChanges judged;
+  private final EarlierDeletes deletes;
   private CompletableFuture<Outcome> lastEdit =
       CompletableFuture.completedFuture(new Outcome.Applied(List.of()));
   private long frozenThrough;
@@ -105,10 +107,15 @@ final class WritePath {
     this.history = history;
     this.timestamps = new TimestampPicker(history);
     this.judged = new JudgedChanges(schema, inFlight, lock);
+    this.deletes = new EarlierDeletes(host, epoch, contents, lock);
     this.retryMemoryBytes = history.heapBytes();
     history.clipHorizons(range, host.schema());
     this.horizons =
         new HorizonKeeper(host, schema, opening, history.horizons(), lock, new HorizonEdits());
+  }
+
+  EarlierDeletes deletes() {
+    return deletes;
   }
 
   HorizonKeeper horizons() {
@@ -293,6 +300,7 @@ final class WritePath {
     // In this order, so that a step back is noticed before any put with a timestamp from after it.
     long now = host.stampMicros();
     history.admit(change.id(), now);
+    Schema ofTable = host.schema();
     Expiry expiry = horizons.expiry();
     change.requirePinnedFamilies(expiry.schema());
     ReadSet read = source.readSet(expiry, timestamps.leadToSearch(change, now));
@@ -310,6 +318,9 @@ final class WritePath {
     noteValues(builder.outcome(), scope);
     boolean putsExpiredCells = horizons.notePuts(builder);
     unflushedTombstones = builder.addTombstonesTo(unflushedTombstones());
+    if (builder.sparesOlderVersions()) {
+      deletes.note(nextSequence(), ofTable);
+    }
     Outcome.Decided outcome = builder.outcome();
     ChangeId id =
         change.id().lastsFromArrival()

@@ -15,8 +15,12 @@ import io.refloat.shard.fixture.Words;
 import io.refloat.shard.model.FamilySpec;
 import io.refloat.shard.model.Mutation;
 import io.refloat.shard.model.TimeRange;
+import java.util.OptionalLong;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** What {@link ModelTest} cannot show of deletes by time: the cases to read, and what they cost. */
 class DeletesByTimeTest {
@@ -37,6 +41,72 @@ class DeletesByTimeTest {
     assertThat(shard.read("r")).containsExactly("f:q=v4", "f:q=v2");
     shard.write("r", putAt("f:q", "again", 1));
     assertThat(shard.read("r")).containsExactly("f:q=v4", "f:q=v2", "f:q=again");
+  }
+
+  @Test
+  void norDoesOneThatARunHadDroppedWhenAnHeirReplaysTheLogInstead() throws InterruptedException {
+    shard.write("r", putAt("g:q", "old", 1));
+    shard.write("r", putAt("g:q", "new", 2));
+    shard.seal();
+
+    shard.write("r", new Mutation.DeleteTimes("g", bytes("q"), TimeRange.at(2)));
+
+    assertThat(cluster.open(shard.crash()).read("r")).isEmpty();
+  }
+
+  /** Where the delete is when the older file is compacted alone. */
+  enum Place {
+    MEMORY,
+    DEAD_LOG,
+    DEAD_RUN,
+    FILE,
+    FILE_OF_AN_EARLIER_OWNER
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aLimitThatIsLoweredAfterADeleteKeepsWhatThatLeft(Place place) throws InterruptedException {
+    shard.write("r", putAt("f:q", "kept", 1), putAt("f:q", "deleted", 2));
+    for (int file = 0; file < 13; file++) {
+      shard.flush();
+      shard.write("other", put("g:q", "v"));
+    }
+    shard.write("r", new Mutation.DeleteNewest(Words.column("f:q")));
+    HostedShard owner =
+        switch (place) {
+          case MEMORY -> shard;
+          case DEAD_LOG -> cluster.open(shard.crash());
+          case DEAD_RUN -> {
+            shard.splitAhead();
+            yield cluster.open(shard.die());
+          }
+          case FILE -> {
+            shard.flush();
+            yield shard;
+          }
+          case FILE_OF_AN_EARLIER_OWNER -> cluster.open(shard.close());
+        };
+
+    cluster.alter(new FamilySpec(1, "f", 1, 0), TestCluster.G);
+    owner.compact();
+
+    assertThat(owner.read("r")).containsExactly("f:q=kept");
+  }
+
+  @Test
+  void andAFullCompactionStillDropsWhatIsPastIt() throws InterruptedException {
+    var large = new byte[100_000];
+    new Random(1).nextBytes(large);
+    shard.write("r", new Mutation.Put(Words.column("f:q"), large, OptionalLong.of(1)));
+    shard.write("r", putAt("f:q", "kept", 2), putAt("f:q", "deleted", 3));
+    shard.flush();
+    shard.write("r", new Mutation.DeleteNewest(Words.column("f:q")));
+    cluster.alter(new FamilySpec(1, "f", 1, 0));
+
+    shard.shard().compactAll(() -> false, _ -> {});
+
+    assertThat(shard.read("r")).containsExactly("f:q=kept");
+    assertThat(shard.close().files()).allMatch(it -> it.bytes() < large.length);
   }
 
   @Test

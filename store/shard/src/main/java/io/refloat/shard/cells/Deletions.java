@@ -33,6 +33,11 @@ public final class Deletions {
     this.whole = whole;
   }
 
+  /** Whether it is a tombstone that may hide a version and leave one with a lower timestamp. */
+  public static boolean sparesOlder(StoredCell cell) {
+    return cell.kind() != CellType.PUT && cell.valueBytes() > 0 && TimeRanges.sparesOlder(cell.copyValue());
+  }
+
   /** Those of a scope inside this one, whose own tombstones are yet to be added. */
   public Deletions narrower() {
     return new Deletions(spans == null ? wider : this, whole);

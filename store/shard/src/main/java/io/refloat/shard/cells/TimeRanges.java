@@ -36,6 +36,11 @@ public final class TimeRanges {
     return read;
   }
 
+  /** Whether a tombstone with this value leaves some timestamp below one that it hides. */
+  public static boolean sparesOlder(byte[] value) {
+    return value.length > 0 && decode(value).getLast().first() > 0;
+  }
+
   public byte[] encode() {
     var out = new ByteWriter(16);
     long before = 0;

@@ -16,6 +16,7 @@ public final class CompactionFilter {
   private final ClusterInstant agreed;
   private final Horizons horizons;
   private final CompactionScope reach;
+  private boolean countsVersions;
 
   private final StoredCell previous = new StoredCell();
 
@@ -40,6 +41,12 @@ public final class CompactionFilter {
     this.agreed = agreed;
     this.horizons = horizons;
     this.reach = reach;
+    countsVersions = reach != CompactionScope.SCATTERED;
+  }
+
+  /** For cells of which a later edit may have deleted some before the limits were lowered. */
+  public void countNoVersions() {
+    countsVersions = false;
   }
 
   public boolean keeps(StoredCell cell) {
@@ -84,9 +91,9 @@ public final class CompactionFilter {
       // A row that is being read in pieces may need it until then.
       return cell.timestamp() >= oldestKept && !versions.expiredFormerly(cell);
     }
-    return reach == CompactionScope.FROM_THE_START
+    return countsVersions && reach == CompactionScope.FROM_THE_START
         ? versions.isVisible(cell)
-        : versions.mayMatter(cell, reach == CompactionScope.UNBROKEN);
+        : versions.mayMatter(cell, countsVersions);
   }
 
   // Wider tombstones come first, so ofColumn has all that cover this one's scope.

@@ -1,6 +1,7 @@
 package io.refloat.shard.edit;
 
 import io.refloat.shard.cells.CellType;
+import io.refloat.shard.cells.TimeRanges;
 import io.refloat.shard.model.InvalidRequestException;
 import io.refloat.shard.model.TimeRange;
 import java.util.Collection;
@@ -123,6 +124,12 @@ final class DraftRow {
   private static @Nullable NewCell firstIn(NavigableSet<NewCell> set, NewCell column) {
     NewCell first = set.higher(column);
     return first != null && column.covers(first) ? first : null;
+  }
+
+  /** Of the finished cells. */
+  boolean sparesOlderVersions() {
+    return timed != null
+        && cells.stream().anyMatch(it -> it.kind() != CellType.PUT && TimeRanges.sparesOlder(it.value()));
   }
 
   /** The edit's cells. {@code highestStored} is asked only if there is a delete by time. */

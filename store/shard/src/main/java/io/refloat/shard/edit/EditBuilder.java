@@ -153,6 +153,11 @@ public final class EditBuilder {
     return lag.byFamily();
   }
 
+  /** Whether it may delete a version, and leave one with a lower timestamp. */
+  public boolean sparesOlderVersions() {
+    return outcome instanceof Outcome.Applied && draft.sparesOlderVersions();
+  }
+
   public TombstoneCounts addTombstonesTo(TombstoneCounts others) {
     TombstoneCounts sum = others;
     for (NewCell cell : cells) {

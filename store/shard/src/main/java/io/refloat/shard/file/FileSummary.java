@@ -18,6 +18,8 @@ import java.util.stream.LongStream;
  * @param highestTimestamps of the puts, by the id of each family that has any
  * @param sample puts, each of which stands for an equal part of the file's bytes. A small file has
  *     few or none
+ * @param sparesOlder whether any of its tombstones {@linkplain
+ *     io.refloat.shard.cells.Deletions#sparesOlder does}
  */
 public record FileSummary(
     long rows,
@@ -25,9 +27,13 @@ public record FileSummary(
     long cells,
     TombstoneCounts tombstones,
     SortedMap<Integer, Long> highestTimestamps,
-    List<SampledPut> sample) {
+    List<SampledPut> sample,
+    boolean sparesOlder) {
   /** Ends the block, where one of cells has a count, so that a salvage never takes it for those. */
   private static final int MARK = -1;
+
+  /** From version 11, before the mark. */
+  private static final int SPARES_OLDER = 1;
 
   /** {@code newerVersions} counts those of its column in the same file. */
   public record SampledPut(int family, long timestamp, int limitsVersion, int newerVersions) {}
@@ -65,6 +71,9 @@ public record FileSummary(
       LongStream.of(put.family, put.timestamp, put.limitsVersion, put.newerVersions)
           .forEach(out::writeVarLong);
     }
+    if (sparesOlder) {
+      out.writeByte(SPARES_OLDER);
+    }
     out.writeInt(MARK);
     return out.toArray();
   }
@@ -84,6 +93,7 @@ public record FileSummary(
       sample.add(
           new SampledPut(in.readVarInt(), in.readVarLong(), in.readVarInt(), in.readVarInt()));
     }
-    return new FileSummary(rows, columns, cells, tombstones, highest, sample);
+    boolean sparesOlder = in.readByte() == SPARES_OLDER;
+    return new FileSummary(rows, columns, cells, tombstones, highest, sample, sparesOlder);
   }
 }

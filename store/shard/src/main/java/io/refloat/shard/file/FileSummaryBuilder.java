@@ -1,6 +1,7 @@
 package io.refloat.shard.file;
 
 import io.refloat.shard.cells.CellType;
+import io.refloat.shard.cells.Deletions;
 import io.refloat.shard.cells.StoredCell;
 import io.refloat.shard.cells.TombstoneCounts;
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ final class FileSummaryBuilder {
   private final SortedMap<Integer, Long> highestTimestamps = new TreeMap<>();
   private final List<FileSummary.SampledPut> sample = new ArrayList<>();
   private TombstoneCounts tombstones = TombstoneCounts.NONE;
+  private boolean sparesOlder;
   private long rows;
   private long columns;
   private long cells;
@@ -48,6 +50,7 @@ final class FileSummaryBuilder {
     rows += newRow ? 1 : 0;
     cells++;
     tombstones = tombstones.plus(cell.kind());
+    sparesOlder = sparesOlder || Deletions.sparesOlder(cell);
     if (cell.kind() == CellType.PUT) {
       highestOfFamily = Math.max(highestOfFamily, cell.timestamp());
       sample(cell, Long.BYTES + cell.columnBytes() + (newRow ? cell.rowTo() - cell.rowFrom() : 0));
@@ -58,7 +61,7 @@ final class FileSummaryBuilder {
 
   FileSummary finish() {
     endFamily();
-    return new FileSummary(rows, columns, cells, tombstones, highestTimestamps, sample);
+    return new FileSummary(rows, columns, cells, tombstones, highestTimestamps, sample, sparesOlder);
   }
 
   private void endFamily() {

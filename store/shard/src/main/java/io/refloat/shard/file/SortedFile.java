@@ -168,6 +168,11 @@ public final class SortedFile {
     return highestPutTimestamp;
   }
 
+  /** Whether it has a tombstone that may hide a version, and leave an older one. */
+  public boolean sparesOlderVersions() {
+    return summary != null && FileSummary.decode(summary).sparesOlder();
+  }
+
   public CellBounds bounds() {
     return bounds;
   }

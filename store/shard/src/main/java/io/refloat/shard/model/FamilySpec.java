@@ -3,6 +3,7 @@ package io.refloat.shard.model;
 import io.refloat.environment.ClusterInstant;
 import io.refloat.environment.InheritedSteps;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A column family and its limits.
@@ -92,13 +93,14 @@ public record FamilySpec(
 
   /** Whether a stored version may be hidden by the number of those above it. */
   public boolean limitsVersions() {
-    return isLimit(maxVersions)
-        || former.stream().anyMatch(it -> isLimit(it.maxVersions()))
-        || !returned.all().isEmpty();
+    return fewestVersions() < Integer.MAX_VALUE;
   }
 
-  private static boolean isLimit(int maxVersions) {
-    return Integer.toUnsignedLong(maxVersions) < Integer.MAX_VALUE;
+  /** The lowest limit on versions that any of its cells can be under, present or former. */
+  public long fewestVersions() {
+    return Stream.concat(former.stream(), returned.histories().stream().flatMap(List::stream))
+        .mapToLong(it -> Integer.toUnsignedLong(it.maxVersions()))
+        .reduce(Integer.toUnsignedLong(maxVersions), Math::min);
   }
 
   /** The former limits of the row with this key. */

@@ -126,7 +126,8 @@ public final class DeleteSearch {
     private void column(FamilySpec family, byte[] qualifier, List<TimeRanges> wider, Deletes own) {
       var column = new Column(family.name(), qualifier);
       List<TimeRanges> deleted = List.of(wider.getFirst(), wider.getLast(), own.times);
-      boolean counts = family.limitsVersions();
+      long untilFull = family.fewestVersions();
+      boolean counts = untilFull < Integer.MAX_VALUE;
       var limits = new VersionFilter(family);
       var gaps = new Gaps();
       int newestLeft = own.newest;
@@ -140,22 +141,20 @@ public final class DeleteSearch {
           return;
         }
         if (limits.isExhausted() || expiry.hidesByTime(family, timestamp)) {
-          columns.skipTo(gaps.last);
-          gaps.hasDead |= columns.put() != null;
           break;
         }
         boolean isDeleted = deleted.stream().anyMatch(it -> it.contains(timestamp));
         deletesAny |= isDeleted || newestLeft > 0;
-        if (!limits.isVisible(put)) {
-          gaps.hasDead |= timestamp <= gaps.last;
-        } else if (newestLeft > 0) {
+        boolean isVisible = limits.isVisible(put);
+        if (isVisible && newestLeft > 0) {
           newestLeft--;
           scope.chargeResult(HEAP_PER_RANGE);
           newest.add(new ResultCell(column, timestamp, NO_VALUE));
           gaps.hasDead = true;
-        } else if (!isDeleted) {
+        } else if (isVisible && !isDeleted) {
           gaps.endAbove(timestamp);
         }
+        gaps.hasDead |= --untilFull <= 0 && deletesAny;
       }
       if (deletesAny) {
         gaps.endAbove(-1);
@@ -167,8 +166,8 @@ public final class DeleteSearch {
       deadBytes += STORED_BYTES_PER_RANGE + column.qualifier().length;
       if (deadBytes > MOST_DEAD_BYTES) {
         throw new InvalidRequestException(
-            "too many of the columns to delete from still store versions past their limit:"
-                + " delete from fewer, or compact the table first");
+            "the delete reaches too many columns or versions that are at a limit on versions:"
+                + " delete from fewer at a time");
       }
       scope.chargeResult(HEAP_PER_RANGE + column.qualifier().length);
       dead.add(new DeleteTargets.Dead(column, times));
@@ -176,8 +175,9 @@ public final class DeleteSearch {
   }
 
   /**
-   * The ranges between a column's surviving versions that have dead ones, from the top down. A
-   * whole gap is taken, so that its tombstone makes those of earlier deletes there needless.
+   * The ranges between a column's surviving versions that may have dead ones, from the top
+   * down. It is not enough that none is found: the rewrite that dropped it may be lost in a crash.
+   * A whole gap is taken, so that its tombstone makes those of earlier deletes there needless.
    */
   private static final class Gaps {
     final List<TimeRange> ended = new ArrayList<>();
@@ -188,7 +188,7 @@ public final class DeleteSearch {
     boolean hasDead;
 
     void endAbove(long survivor) {
-      if (hasDead) {
+      if (hasDead && survivor < last) {
         ended.add(new TimeRange(survivor + 1, last));
       }
       last = survivor - 1;
