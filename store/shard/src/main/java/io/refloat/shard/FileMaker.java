@@ -82,16 +82,19 @@ final class FileMaker {
 
   /** For files that speak only for some of the shard's rows. */
   FileMaker within(KeyRange part) {
-    return new FileMaker(context, host, schema, range.intersect(part), abandoned, reserveBytes, mayCount);
+    return new FileMaker(
+        context, host, schema, range.intersect(part), abandoned, reserveBytes, mayCount);
   }
 
   FileMaker knowing(EarlierDeletes deletes) {
-    return new FileMaker(context, host, schema, range, abandoned, reserveBytes, deletes::allPrecede);
+    return new FileMaker(
+        context, host, schema, range, abandoned, reserveBytes, deletes::allPrecede);
   }
 
   /** Whether a rewrite of these alone could drop the versions that are past their limits. */
   boolean mayCountVersionsIn(List<SortedFile> files) {
-    return mayCount.test(files.stream().map(SortedFile::newest).reduce(Sequence.FIRST, Sequence::max));
+    return mayCount.test(
+        files.stream().map(SortedFile::newest).reduce(Sequence.FIRST, Sequence::max));
   }
 
   /** For files that may use so much of storage's reserve. That is asked only if room is short. */
@@ -210,7 +213,8 @@ final class FileMaker {
       BooleanSupplier cancelled) {
     var filter = new CompactionFilter(schema.get(), host.agreed(), horizons, reach);
     List<CellCursor> sources = inputs.apply(ReadScope.waiting(meter));
-    if (!mayCount.test(sources.stream().map(CellCursor::newest).reduce(Sequence.FIRST, Sequence::max))) {
+    if (!mayCount.test(
+        sources.stream().map(CellCursor::newest).reduce(Sequence.FIRST, Sequence::max))) {
       filter.countNoVersions();
     }
     long largestCell = 0;

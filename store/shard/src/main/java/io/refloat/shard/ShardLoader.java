@@ -67,15 +67,7 @@ final class ShardLoader {
                     new WalBackedEdits(
                         rebuilt, opening, files.filtersAsOfNow(CompactionScope.SCATTERED)))
             .orElse(null);
-    var replay =
-        new WalReplay(
-            dedup,
-            spills,
-            left,
-            runs,
-            ofLostRuns,
-            memoryBytes,
-            cancelled);
+    var replay = new WalReplay(dedup, spills, left, runs, ofLostRuns, memoryBytes, cancelled);
     Sequence filed =
         recorded.stream().map(SortedFile::checkpointAsOf).reduce(Sequence.FIRST, Sequence::max);
     for (ReplaySource inheritance : inheritances) {

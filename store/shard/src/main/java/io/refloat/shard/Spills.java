@@ -52,7 +52,11 @@ final class Spills {
   }
 
   private SortedFile write(Memtable table) {
-    return files.write(_ -> List.of(table.cursor(Long.MAX_VALUE)), CompactionScope.SCATTERED, NO_CHECKPOINT, cancelled);
+    return files.write(
+        _ -> List.of(table.cursor(Long.MAX_VALUE)),
+        CompactionScope.SCATTERED,
+        NO_CHECKPOINT,
+        cancelled);
   }
 
   boolean haveBegun() {

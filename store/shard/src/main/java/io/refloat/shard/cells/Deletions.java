@@ -35,7 +35,9 @@ public final class Deletions {
 
   /** Whether it is a tombstone that may hide a version and leave one with a lower timestamp. */
   public static boolean sparesOlder(StoredCell cell) {
-    return cell.kind() != CellType.PUT && cell.valueBytes() > 0 && TimeRanges.sparesOlder(cell.copyValue());
+    return cell.kind() != CellType.PUT
+        && cell.valueBytes() > 0
+        && TimeRanges.sparesOlder(cell.copyValue());
   }
 
   /** Those of a scope inside this one, whose own tombstones are yet to be added. */

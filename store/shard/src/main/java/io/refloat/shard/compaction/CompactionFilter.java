@@ -91,7 +91,7 @@ public final class CompactionFilter {
       // A row that is being read in pieces may need it until then.
       return cell.timestamp() >= oldestKept && !versions.expiredFormerly(cell);
     }
-    return countsVersions && reach == CompactionScope.FROM_THE_START
+    return (countsVersions && reach == CompactionScope.FROM_THE_START)
         ? versions.isVisible(cell)
         : versions.mayMatter(cell, countsVersions);
   }

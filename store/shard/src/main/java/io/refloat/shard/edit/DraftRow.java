@@ -129,7 +129,8 @@ final class DraftRow {
   /** Of the finished cells. */
   boolean sparesOlderVersions() {
     return timed != null
-        && cells.stream().anyMatch(it -> it.kind() != CellType.PUT && TimeRanges.sparesOlder(it.value()));
+        && cells.stream()
+            .anyMatch(it -> it.kind() != CellType.PUT && TimeRanges.sparesOlder(it.value()));
   }
 
   /** The edit's cells. {@code highestStored} is asked only if there is a delete by time. */

@@ -61,7 +61,8 @@ final class FileSummaryBuilder {
 
   FileSummary finish() {
     endFamily();
-    return new FileSummary(rows, columns, cells, tombstones, highestTimestamps, sample, sparesOlder);
+    return new FileSummary(
+        rows, columns, cells, tombstones, highestTimestamps, sample, sparesOlder);
   }
 
   private void endFamily() {

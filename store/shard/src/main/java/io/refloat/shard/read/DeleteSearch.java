@@ -175,9 +175,9 @@ public final class DeleteSearch {
   }
 
   /**
-   * The ranges between a column's surviving versions that may have dead ones, from the top
-   * down. It is not enough that none is found: the rewrite that dropped it may be lost in a crash.
-   * A whole gap is taken, so that its tombstone makes those of earlier deletes there needless.
+   * The ranges between a column's surviving versions that may have dead ones, from the top down. It
+   * is not enough that none is found: the rewrite that dropped it may be lost in a crash. A whole
+   * gap is taken, so that its tombstone makes those of earlier deletes there needless.
    */
   private static final class Gaps {
     final List<TimeRange> ended = new ArrayList<>();
