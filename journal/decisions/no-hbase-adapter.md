@@ -3,7 +3,7 @@
 ## The problem
 
 `bigtable-hbase` turns HBase's requests into Bigtable's, and loses parts of them on the way. The gateway knew it by its user agent, and refused some requests, rewrote the filters of others, and let its puts replace finer timestamps.
-That took 550 lines in four classes and special cases in six more, 30 tests that each started a JVM, and two versions of the adapter for CI to fetch.
+That took 550 lines in four classes and special cases in six more, 34 tests that each started a JVM, and two versions of the adapter for CI to fetch.
 It was still wrong. Four known issues listed wrong answers that no gateway could see: [GW6](../bugs/hbase-client-reorders-filters.md), [CN25](../bugs/hbase-client-loses-ranges-and-pages.md), [CN30](../bugs/hbase-client-drops-one-empty-bound.md) and [BH4](../bugs/hbase-filter-lists-differ.md).
 [A differential test](hbase-api.md) then found 534 wrong answers and 4,453 refusals in 9,000 requests. Two of the faults were new, and need no odd request:
 
