@@ -20,6 +20,7 @@ import io.refloat.protocol.admin.UpgradeStatus;
 import io.refloat.protocol.files.CatalogAdminGrpc;
 import io.refloat.protocol.files.CatalogStatus;
 import io.refloat.protocol.files.CatalogStatusRequest;
+import io.refloat.protocol.files.LocateRequest;
 import io.refloat.protocol.inspection.FindShardsReply;
 import io.refloat.protocol.inspection.FindShardsRequest;
 import io.refloat.protocol.inspection.GetOverviewRequest;
@@ -31,6 +32,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -114,21 +116,38 @@ final class ClusterReader {
    * Straight from the catalog's leader, so that it is known even while no coordinator is active.
    */
   CatalogStatus storage() {
-    var first = new CompletableFuture<CatalogStatus>();
-    var request = CatalogStatusRequest.getDefaultInstance();
+    return statusAmong(settings.catalog())
+        .or(() -> statusAmong(presentMembers()))
+        .orElseThrow(() -> HttpFailure.unavailable("no leader of the catalog answers"));
+  }
+
+  private Optional<CatalogStatus> statusAmong(List<Address> members) {
+    return firstAnswer(
+        members, CatalogAdminGrpc.getStatusMethod(), CatalogStatusRequest.getDefaultInstance());
+  }
+
+  /** The leader may have joined since this coordinator was given its list. */
+  private List<Address> presentMembers() {
+    var request = LocateRequest.getDefaultInstance();
+    return firstAnswer(settings.catalog(), CatalogAdminGrpc.getLocateMethod(), request).stream()
+        .flatMap(reply -> reply.getMembersList().stream())
+        .map(Address::parse)
+        .filter(member -> !settings.catalog().contains(member))
+        .toList();
+  }
+
+  private <Q, R> Optional<R> firstAnswer(
+      List<Address> members, MethodDescriptor<Q, R> method, Q request) {
+    var first = new CompletableFuture<Optional<R>>();
     var calls = new ArrayList<CompletableFuture<?>>();
-    for (Address member : settings.catalog()) {
+    for (Address member : members) {
       calls.add(
           network
-              .call(
-                  member, CatalogAdminGrpc.getStatusMethod(), request, settings.timeouts().stall())
-              .thenAccept(first::complete));
+              .call(member, method, request, settings.timeouts().stall())
+              .thenAccept(reply -> first.complete(Optional.of(reply))));
     }
     CompletableFuture.allOf(calls.toArray(CompletableFuture[]::new))
-        .whenComplete(
-            (_, _) ->
-                first.completeExceptionally(
-                    HttpFailure.unavailable("no leader of the catalog answers")));
+        .whenComplete((_, _) -> first.complete(Optional.empty()));
     return first.join();
   }
 

@@ -1,6 +1,7 @@
 package io.refloat.localcluster;
 
 import io.refloat.protocol.Address;
+import io.refloat.protocol.ClusterBinding;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.admin.ClusterStatus;
@@ -28,9 +29,14 @@ public record CoordinatorView(
     Map<Address, LocateReply> answers,
     Optional<ClusterStatus> status,
     Optional<String> wrongCluster) {
-  /** Also asks the coordinators that the given ones name. */
+  /**
+   * Also asks the coordinators that the given ones name.
+   *
+   * @throws IllegalStateException if the given ones are of different clusters
+   */
   public static CoordinatorView askAll(Network network, List<Address> given, Duration timeout) {
     CoordinatorView first = ask(network, given, timeout);
+    first.requireOneCluster();
     Set<String> answering =
         first.answers.values().stream().map(LocateReply::getName).collect(Collectors.toSet());
     List<Address> named =
@@ -49,6 +55,17 @@ public record CoordinatorView(
           }
         });
     return new CoordinatorView(answers, first.status.or(rest::status), first.wrongCluster);
+  }
+
+  private void requireOneCluster() {
+    var clusters = new LinkedHashMap<Address, Long>();
+    answers.forEach((address, answer) -> clusters.put(address, answer.getClusterId()));
+    clusters.values().removeIf(id -> id == ClusterBinding.UNKNOWN);
+    if (Set.copyOf(clusters.values()).size() > 1) {
+      throw new IllegalStateException(
+          "the coordinators are of different clusters, %s; put ID@ before the list to choose one"
+              .formatted(clusters));
+    }
   }
 
   public static CoordinatorView ask(Network network, List<Address> coordinators, Duration timeout) {
