@@ -1,6 +1,6 @@
 # A server used a learned coordinator for less than a listed one
 
-Ids: TN2 and TN3. Status: fixed.
+Ids: TN2 to TN5. Status: fixed.
 
 Found by: an independent tester, who looked for every other reader of a server's list of coordinators after [addresses had become learned](../decisions/learning-addresses.md).
 
@@ -22,6 +22,11 @@ Nothing, until every listed coordinator had been replaced. Neither fault was sta
 
 The price: a round that must ask everybody waits 100 ms for a listed address that is silent, as it always has. We first expected the fix to end that wait, and the test's first draft asserted so. It stays until the server is restarted with a new list, and is met by each request only where no two other servers or nodes of storage confirm the time.
 
+## Two more readers of a fixed list (TN4, TN5)
+
+- **TN4, by reading.** The console asked only the listed members of the catalog for its status, which only the leader gives. After `catalog replace`, its page on storage failed whenever the new member led. It now has a listed member name the others, as `status` does. It remembers none, so a coordinator that outlives every member in its list needs a restart with a new one before that page works again.
+- **TN5, on real processes.** Given a list with another cluster's coordinator at a retired address, `status` showed that one as live, and the others that it named too. By its code it showed the state of whichever cluster had the higher generation. It now refuses such a list and names both ids, unless `ID@` chooses one.
+
 ## Tests
 
-`LearnedCoordinatorTest` replaces the only listed coordinator, and watches the server's calls. Both cases were seen to fail without the fix.
+`LearnedCoordinatorTest` replaces the only listed coordinator, and watches the server's calls. `ClusterReaderTest` is for TN4, and `CoordinatorViewTest` for TN5. Each was seen to fail without its fix.
