@@ -54,7 +54,7 @@ coordinators=$(refloat cluster up | sed -n 's/^Clients connect to //p')
 [[ $("$JAVA_HOME/bin/java" --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow \
   -cp "$hbase/lib/*:$shaded_client" Hello.java "$coordinators") == *'host-2 0.12'* ]] ||
   fail "the shaded client does not work beside HBase's"
-[[ $("$hbase/java" -cp "$hbase:$hbase/lib/*:$hbase_api" "$root/examples/HelloHBase.java" "$coordinators") == *'host-2 0.12'* ]] ||
+[[ $("$hbase/java" -Dlevel=WARN -cp "$hbase:$hbase/lib/*:$hbase_api" "$root/examples/HelloHBase.java" "$coordinators") == *'host-2 0.12'* ]] ||
   fail "an HBase program does not run on Java 17 with our jar"
 refloat cluster down >/dev/null
 
