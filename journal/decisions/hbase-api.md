@@ -91,6 +91,10 @@ Reading such a row family by family would have bounded memory, but given each fa
 The last two were one request each in 108,000, so more of their kind are likely. Both depend on what a filter is shown but does not pass.
 The filters' code is that of the caller's HBase jar, and `PrefixFilter` and `FilterList` changed between 2.6.0 and 2.6.4. So the test needs one release on both sides.
 
+With those cures, ten of twelve seeds of the prototype's test had no difference, and about 1% of requests were refused. Seeds 114 and 115 had three and one, which are not cured.
+In 115, a checked write put and incremented one column. HBase reads its clock once for the check's puts and again for the increment, and made two versions where we make one.
+In 114, a `DependentColumnFilter` found that two cells of one row had the same timestamp here, and not in HBase. That is probably the same cause, but we did not trace it.
+
 A wrong guess cost the test's first run twenty minutes: HBase's client retries a filter that throws, for as long as its default settings allow.
 
 ## HBase's own tests

@@ -71,6 +71,7 @@ final class Dice {
     return TimeRange.between(from, oneIn(3) ? Long.MAX_VALUE : from + below(6));
   }
 
+  @SuppressWarnings("EnumOrdinal") // any but the last, NO_OP
   CompareOperator operator() {
     return oneIn(4) ? CompareOperator.EQUAL : CompareOperator.values()[below(6)];
   }
