@@ -528,7 +528,7 @@ It now counts at the moment of the silence. Both waits and all limits are unchan
 | check | why | now |
 |---|---|---|
 | UpgradeTest.nothingOfSnapshotsIsRecordedBeforeVersionSix, UndoAndRoomTest.aProgramsDropIsNotFinalUnaskedAtVersion5, AttendedOperationsTest.noneIsAttendedBeforeVersion10, QuickVerdictTest.aClusterThatMayHaveOlderNodesKeepsTheSlowLimit, RepositoryContract.filesHaveTheFormOfTheVersionInTheHeader, PushdownTest's BASIC case, HeldUpAttemptTest at version 6, StoredClusterTest's drop at version 5 | No cluster runs below 10 | Removed. StoredClusterTest asserts that each fixture is at 10 after its start, and StorageUpgradeTest has three new cases |
-| FreedSpaceTest.soDoesDeletingRowsThatWereFlushedBeforeAnUpgradeFromVersion5 | Nothing writes format 2 | Removed. **Nothing is as strict**: the fixtures read and compact such files, but none asserts that their space comes back unasked |
+| FreedSpaceTest.soDoesDeletingRowsThatWereFlushedBeforeAnUpgradeFromVersion5 | Nothing writes format 2 | Removed. `OldGarbageTest` makes the same demand of one shard, on a file that release 0.0.10 flushed at version 5 |
 | ForgottenCoordinatorTest | The takeover from version 3 is deleted | Only its other case: a standby of another build leaves a running cluster alone |
 | AbandonedAttemptTest, two cases of a gateway that was idle at version 8 or 9 | as above | The same demands of a gateway that has heard of no version |
 | ClonedTokensTest (CN14) | No clone can be made at 9 | A cluster stopped at 9 is at 10 when it serves, and its clone takes the write |
@@ -605,3 +605,13 @@ It now counts at the moment of the silence. Both waits and all limits are unchan
 ## A drill's result
 
 `DrillSubcommandTest` compares a whole result, which gained `own_clock` and `evidence`. It now expects both, and the rest is unchanged.
+
+## Second readings at version 11
+
+Testers who had not written them compared the old tests with the new, and their [pages](runs/README.md#reviews-and-hunts-for-bugs) have each verdict.
+
+- **As strict or stricter:** those of time, of deletes and appends, of settings and addresses, of space, and most of those of running at one version.
+- **Looser, with reason:** a move's placement after a quarantine, and `FullDisksTest.twoFullNodes...`, which allows under 500 bytes.
+- **Restored:** the check of garbage in files of format 2, and a case of `ForgottenCoordinatorTest`.
+- **Compared only by their names:** the tests that `PageTest`, `JvmErrorsTest` and `RealThreadsTest` replace.
+- **Not read by anybody else:** the cases that were removed with versions below 10 or with Google's adapter, the fuzzers' seeds, `DrillSubcommandTest`, and `StoreCommandsTest`'s comparison of exports, which now leaves out an export's random id.

@@ -13,6 +13,7 @@ These have the most to teach:
 
 | id | what happened | status |
 |---|---|---|
+| TS1 | [A rewrite that had no room stopped all merges, and then the shard's writes](rewrite-without-room-stopped-merges.md) | fixed in part |
 | RV4 | [A truncation keeps thousands of busy shards closed](truncation-pauses-busy-shards.md) | fixed in part |
 | ST11 | [Deleting rows does not end a full cluster's refusal of writes](full-disks-cannot-be-compacted.md) | open |
 | PC11, N16 | [One slow writer holds up a later limit on age](slow-writer-holds-up-a-later-limit.md) | fixed in part |
@@ -97,8 +98,16 @@ These have the most to teach:
 
 | id | what happened | status |
 |---|---|---|
+| TN2, TN3, TN4, TN5 | [A server used a learned coordinator for less than a listed one](learned-coordinators-were-second-class.md) | fixed |
+| TS4 | [A restore was rolled back to spare an undo, which was deleted all the same](rolled-back-restore-still-cost-the-undo.md) | fixed |
+| TS3 | [One failed rewrite gave most of the ballast to another program](rewrite-gave-the-ballast-away.md) | fixed |
+| TS2 | [The parts of two exports passed for one](dropped-lines-go-unnoticed.md) | fixed |
+| TC4, TC5 | [A delete by time lost a live version, or brought a dead one back](deletes-by-time-met-rewrites.md) | fixed |
+| TC3 | [A wide row could not be read on the last machine of several](wide-row-on-a-last-machine.md) | fixed |
+| TC2 | [Snapshots did not count their tables' attributes](snapshots-did-not-count-attributes.md) | fixed |
+| TC1 | [Returned values pushed other clients' outcomes out of a shard's memory](returned-values-pushed-out-retries.md) | fixed |
 | HP1 | [A gateway kept the pages that it had refused, and ran out of memory](refused-page-stayed-in-the-gateway.md) | fixed |
-| GR2 | [A long batch overloaded its own client](long-batch-overloaded-its-client.md) | fixed |
+| GR2, TN1 | [A long batch overloaded its own client](long-batch-overloaded-its-client.md) | fixed |
 | BH4 | [Some of HBase's lists of filters get other answers than in HBase](hbase-filter-lists-differ.md) | gone: the gateway refuses that adapter |
 | CN30 | [`bigtable-hbase` drops an empty bound of a range of columns](hbase-client-drops-one-empty-bound.md) | gone: the gateway refuses that adapter |
 | CN25, BG3 | [`bigtable-hbase` loses ranges of rows and pages](hbase-client-loses-ranges-and-pages.md) | gone: the gateway refuses that adapter |
