@@ -55,6 +55,22 @@ A lost truncation is not repeated, since shards that it had not reached may have
 A close is listed as `assignments/after-EPOCH`, and the eviction waits for `lost abandon`. A server remembers its last 4,096 discards, and one that it has forgotten is treated as a close.
 `aTableWhoseTruncationOnFullDisksWasUndoneServes` and `alsoIfAnotherOperationThenHoldsIt` were expected failures, and now pass. `thatShardIsRefusedAndListedUntilTheLossIsGivenUp` covers the close, across a further takeover.
 
+**Two deadlocks in the mending (TL1).** `severalUndoneSplitsKeepEveryWrite` once left a shard offline, and then passed again for no known reason. It has one seed. Over 27 others it failed in 14 runs of 212, so an unrelated change had only moved the timing.
+
+A server repeats its reports in order, and waits at an open that cannot be adopted yet. Here the log ended while a split was opening its children, both of which the server had since split again. The split kept its locks until both children had opened. The server refused to open the second, since it had closed it, and the report of that close stood behind an open that needed those locks.
+
+Our first guess was another: that an operation which is not the lost one holds the parent's locks, and waits for a flush that a closed shard cannot make. That was not this failure, but a directed test showed that it happens too, with a split at another key and with a move.
+
+| option | verdict |
+|---|---|
+| Let later reports pass an open that waits | Not built. A manifest names no epochs, so it is not known what may pass it |
+| The coordinator takes a refused open for done | Not built. One that really failed would count as serving |
+| The server answers "done" to an open whose close it still owes that coordinator | Chosen. It is true, and is what the report of the close would have recorded |
+| Roll a rival operation back at once | Not built. A grandchild's open may be heard first, and the rival may then be the lost split of its parent |
+| Roll it back once mending has made no progress for 3 s | Chosen |
+
+`soDoTheyWhenTheLogEndsWhileChildrenOpen` and `anUndoneSplitKeepsEveryWriteThoughAnotherOperationComesFirst` were seen to fail.
+
 From version 11 all of this needs [both the log and its twin](../decisions/twin-log.md) to go back in time, and the tests take both back.
 
 **What is left.** These are not mended: a lost open whose new owner has died too, or has too many files for one message, and a table whose creation is lost. The writes since such an open are lost when the operator gives them up. `anUndoneMoveKeepsEveryWriteThoughItsNewOwnerDiesToo` is the expected failure.

@@ -396,6 +396,22 @@ class CommandTest {
         });
   }
 
+  /** Its log has lost the close, and an operation may keep its locks until that open is done. */
+  @Test
+  void anOpenOfAnEpochThatHasServedIsDoneForANewCoordinatorThatHasNotHeardOfItsClose() {
+    Testbed.runWithShard(
+        (bed, server, shard) -> {
+          server.obey(shard.close());
+
+          var again = server.request(shard.open());
+          assertThat(server.command(again)).containsExactly(FAILED);
+          again.getToBuilder().setGeneration(2);
+          assertThat(server.command(again)).containsExactly(DONE);
+          assertThat(server.command(again.clearCommands().addCommands(shard.flush(1))))
+              .containsExactly(FAILED);
+        });
+  }
+
   @Test
   void aDeposedCoordinatorIsTurnedAway() {
     Testbed.runWithShard(

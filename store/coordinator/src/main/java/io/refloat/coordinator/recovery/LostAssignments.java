@@ -7,6 +7,7 @@ import io.refloat.coordinator.core.StateWire;
 import io.refloat.coordinator.core.Term;
 import io.refloat.coordinator.detection.Evictions;
 import io.refloat.coordinator.operations.DropTable;
+import io.refloat.coordinator.operations.Operation;
 import io.refloat.coordinator.state.Assignment.Phase;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterChange.Advance;
@@ -17,6 +18,7 @@ import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.ShardState;
 import io.refloat.coordinator.state.TargetState;
 import io.refloat.procedure.ProcedureId;
+import io.refloat.procedure.ProcedureStatus;
 import io.refloat.procedure.Transaction;
 import io.refloat.protocol.OpenSources;
 import io.refloat.protocol.control.CommandReply;
@@ -320,20 +322,31 @@ public final class LostAssignments {
       transaction.change(lost.commit());
       return;
     }
-    // If the log has the operation's start, it goes on by itself. But no closed shard can flush.
     for (ShardState parent : lost.parents()) {
-      if (parent.goal() instanceof TargetState.Flush(long request)
-          && transaction
-              .procedure(new ProcedureId(request))
-              .filter(it -> it.kind().equals(lost.operation().kind()))
-              .filter(
-                  it ->
-                      inheritedFlushes.contains(request)
-                          || it.description().equals(lost.operation().description()))
-              .isPresent()) {
-        transaction.change(new ClusterChange.ShardsAdvanced(Advance.FLUSHED, List.of(parent.id())));
-        close(transaction, parent);
+      if (parent.goal() instanceof TargetState.Flush(long request)) {
+        transaction
+            .procedure(new ProcedureId(request))
+            .ifPresent(waiter -> endFlush(transaction, parent, waiter, lost.operation()));
       }
+    }
+  }
+
+  /**
+   * No closed shard can flush. If the lost operation is what waits for that, it goes on by itself.
+   * Any other would keep the locks for ever, but may yet prove to have come before it.
+   */
+  private void endFlush(
+      Transaction<ClusterState, ClusterChange, Effect> transaction,
+      ShardState parent,
+      ProcedureStatus waiter,
+      Operation lost) {
+    if (waiter.kind().equals(lost.kind())
+        && (inheritedFlushes.contains(waiter.id().value())
+            || waiter.description().equals(lost.description()))) {
+      transaction.change(new ClusterChange.ShardsAdvanced(Advance.FLUSHED, List.of(parent.id())));
+      close(transaction, parent);
+    } else if (hasPassed(term.timeouts().call(), progressNanos)) {
+      transaction.cancel(waiter.id(), "its shard is needed to " + lost.description() + " again");
     }
   }
 

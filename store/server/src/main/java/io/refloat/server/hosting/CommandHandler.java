@@ -207,6 +207,10 @@ public final class CommandHandler {
     if (present != null && present.epoch().value() == epoch) {
       return outcomeOfOpen(present);
     }
+    if (host.reports().owesClose(openings.request.getTo().getGeneration(), epoch)) {
+      // It has served. Word of its close may wait behind an open that needs this operation's locks.
+      return completedFuture(CommandOutcome.DONE);
+    }
     if (epoch < opensSettledBelow || closedEpochs.contains(epoch)) {
       return failed("the epoch has been closed, or is no longer wanted");
     }

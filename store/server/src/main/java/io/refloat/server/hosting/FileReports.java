@@ -146,6 +146,16 @@ public final class FileReports {
         .anyMatch(it -> it.generation().get() < generation && it.epochs().contains(epoch));
   }
 
+  /** Whether that generation has yet to hear of a close that an earlier one ordered. */
+  boolean owesClose(long generation, long epoch) {
+    return recent.stream()
+        .anyMatch(
+            it ->
+                it.generation().get() < generation
+                    && it.repeat() instanceof Repeat.Close(var close, _)
+                    && close.getEpoch() == epoch);
+  }
+
   private CompletableFuture<RecordFilesReply> record(
       RecordFilesRequest.Builder request, Duration timeout) {
     RecordFilesRequest built = request.setIncarnation(incarnation).build();

@@ -327,8 +327,19 @@ class StoreOnOldDisksTest {
     "true, 12"
   })
   void severalUndoneSplitsKeepEveryWrite(boolean apart, int millis) {
+    undoThreeSplits(1, apart, millis);
+  }
+
+  /** The first split keeps its locks for a child that its server has closed since. */
+  @ParameterizedTest
+  @CsvSource({"13, 2", "24, 4", "24, 8"})
+  void soDoTheyWhenTheLogEndsWhileChildrenOpen(long seed, int millis) {
+    undoThreeSplits(seed, false, millis);
+  }
+
+  private void undoThreeSplits(long seed, boolean apart, int millis) {
     withATable(
-        1,
+        seed,
         (simulation, store, client) -> {
           List<ByteString> keys = apart ? List.of(key("h"), key("p")) : List.of();
           client.admin().run(OperationRequest.createTable("u", List.of(Family.named("f")), keys));
@@ -371,6 +382,43 @@ class StoreOnOldDisksTest {
               client);
 
           assertServedForGood(store, "u", 12);
+        });
+  }
+
+  /** It holds the parent's locks, and waits for a shard that its server has closed. */
+  @ParameterizedTest
+  @ValueSource(strings = {"split", "flush", "compact", "move", "snapshot"})
+  void anUndoneSplitKeepsEveryWriteThoughAnotherOperationComesFirst(String rival) {
+    withATable(
+        1,
+        (simulation, store, client) -> {
+          RefloatClient other = store.connect(ClientOptions.DEFAULT);
+          String owner = ownerOfTheShard(client);
+          OperationRequest operation =
+              switch (rival) {
+                case "split" -> OperationRequest.splitShard("t", key("d"));
+                case "flush" -> OperationRequest.flushTable("t");
+                case "compact" -> OperationRequest.compactTable("t");
+                case "snapshot" -> OperationRequest.createSnapshot("t", "s");
+                default ->
+                    OperationRequest.moveShard(
+                        "t", key("a"), owner.equals("server-1") ? "server-2" : "server-1");
+              };
+          loseTheRecordsOf(
+              () -> {
+                client.admin().run(OperationRequest.splitShard("t", key("m")));
+                client.table("t").write(RowChange.of("a").put("f", "q", "x"));
+                client.table("t").write(RowChange.of("z").put("f", "q", "x"));
+                simulation
+                    .driver()
+                    .start(
+                        "rival", () -> submitBeforeItIsHeard(owner, operation, simulation, other));
+              },
+              simulation,
+              store,
+              client);
+
+          assertServedForGood(store, "t", 3);
         });
   }
 
