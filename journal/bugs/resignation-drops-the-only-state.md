@@ -19,4 +19,7 @@ Found by: an independent test of the operator's tools, on real processes.
 
 **Tests.** `ResignationTest` was seen to fail: no coordinator answered. An earlier simulation of the same steps had passed without a fix. This one has storage wait 90 s for dead nodes, where the simulation's usual is 2 s, which is the likely difference. `SnapshotsTest.aProcessThatResignsSavesItsStateOnlyIfItCannotReadItBack` and the test after it cover a stop, and storage that takes no snapshot for a while.
 
+**A fault of that fix (TL2).** An independent tester read it against full disks, which take no snapshot. Each try gave up its read after 5 s and began anew, so a coordinator whose replay takes longer never became a standby again. Full disks also let the log grow, and with no coordinator no table can be dropped to make room.
+The read now goes on beside the tries to save, and begins anew only if it fails. A limit that doubles would have worked too, but throws each slow read away. `SlowReadBackTest` was seen to fail.
+
 **Cost.** One more replay before the process is a standby again, or ends. The heap has two ledgers meanwhile, as it does for every snapshot.

@@ -1,6 +1,5 @@
 package io.refloat.procedure.runner;
 
-import io.refloat.environment.Environment;
 import io.refloat.procedure.log.LogReplayer;
 import io.refloat.procedure.log.ProcedureLogPosition;
 import io.refloat.procedure.state.EngineState;
@@ -8,6 +7,7 @@ import io.refloat.storage.StorageException;
 import io.refloat.storage.StorageException.Reason;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
@@ -26,25 +26,38 @@ record Resignation<S, C, E>(
 
   /** Returns once the state has been read back or saved. A process that stops tries each once. */
   void secure(BooleanSupplier isStopping) throws InterruptedException {
-    while (!readsBackInTime() && !save() && !isStopping.getAsBoolean()) {
+    while (!trySecuring(isStopping) && !isStopping.getAsBoolean()) {
       context.environment().sleep(context.settings().timeouts().late());
     }
   }
 
-  private boolean readsBackInTime() {
-    Environment environment = context.environment();
+  /** A slow read goes on beside the tries to save, since full disks take no snapshot. */
+  private boolean trySecuring(BooleanSupplier isStopping) {
     var isWhole = new CompletableFuture<Boolean>();
     Thread reader =
-        environment.startDedicated(
-            "procedure-read-back", () -> isWhole.completeAsync(this::readsBack, Runnable::run));
+        context
+            .environment()
+            .startDedicated(
+                "procedure-read-back", () -> isWhole.completeAsync(this::readsBack, Runnable::run));
     try {
-      return environment.await(isWhole, context.settings().timeouts().longestGrace());
+      do {
+        if (provesTrueInTime(isWhole) || save()) {
+          return true;
+        }
+      } while (!isWhole.isDone() && !isStopping.getAsBoolean());
+      return isWhole.state() == Future.State.SUCCESS && isWhole.resultNow();
+    } finally {
+      reader.interrupt();
+    }
+  }
+
+  private boolean provesTrueInTime(CompletableFuture<Boolean> isWhole) {
+    try {
+      return context.environment().await(isWhole, context.settings().timeouts().longestGrace());
     } catch (ExecutionException | TimeoutException | InterruptedException e) {
       // Only a process that stops is interrupted, and it should still save its state.
       log.warn("Generation {} cannot read its state back: {}", end.generation(), e.toString());
       return false;
-    } finally {
-      reader.interrupt();
     }
   }
 
