@@ -5,15 +5,18 @@ import static io.refloat.drill.simulated.files.StoreOnOldDisksTest.holdersOf;
 import static io.refloat.drill.simulated.files.StoreOnOldDisksTest.restartCoordinators;
 import static io.refloat.drill.simulated.files.StoreOnOldDisksTest.segmentInUse;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.refloat.client.ClientOptions;
 import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
+import io.refloat.client.RefloatException;
 import io.refloat.environment.Timeouts;
 import io.refloat.simulation.Simulation;
 import io.refloat.storage.SharedStorage;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -59,5 +62,46 @@ class LostProcedureLogTest {
             assertThat(store.connect(options).admin().tables()).hasSize(1);
           }
         });
+  }
+
+  /** No copy has been running all along, so none is believed alone while another may return. */
+  @Test
+  void aPowerCutThatLeavesOneCopyOfEachLogWaitsOnlyUntilTheDisksAreReplaced() {
+    Simulation.run(
+        1,
+        simulation -> {
+          try (var store =
+              new StoreOnFileService(
+                  simulation, Timeouts.DEFAULT, 100_000, scratch, 5, SECOND.multipliedBy(60))) {
+            store.start();
+            store
+                .connect(ClientOptions.DEFAULT)
+                .admin()
+                .run(OperationRequest.createTable("t", List.of(Family.named("f")), List.of()));
+            List<FileNodeHost> destroyed = twoOfEachLogsThree(store);
+            for (StorageHost host : store.hosts()) {
+              host.kill();
+            }
+            store.hosts().stream().filter(it -> !destroyed.contains(it)).forEach(StorageHost::start);
+            assertThatThrownBy(() -> store.connect(ClientOptions.DEFAULT).admin().tables())
+                .isInstanceOf(RefloatException.class);
+
+            for (FileNodeHost node : destroyed) {
+              node.files().wipe();
+              node.start();
+            }
+
+            assertThat(store.connect(ClientOptions.DEFAULT).admin().tables()).hasSize(1);
+          }
+        });
+  }
+
+  private static List<FileNodeHost> twoOfEachLogsThree(StoreOnFileService store) {
+    List<FileNodeHost> log = holdersOf(store, segmentInUse(store, "procedures/log/"));
+    List<FileNodeHost> twin = holdersOf(store, segmentInUse(store, "procedures/twin/"));
+    return List.of(
+        log.stream().filter(twin::contains).findFirst().orElseThrow(),
+        log.stream().filter(it -> !twin.contains(it)).findFirst().orElseThrow(),
+        twin.stream().filter(it -> !log.contains(it)).findFirst().orElseThrow());
   }
 }
