@@ -6,6 +6,8 @@ import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.spi.ThrowableProxy;
 import ch.qos.logback.core.UnsynchronizedAppenderBase;
 import io.refloat.simulation.SimulatedNode;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -17,6 +19,7 @@ public final class LoggedBugs extends UnsynchronizedAppenderBase<ILoggingEvent>
     implements AutoCloseable {
   private final Logger logger = (Logger) LoggerFactory.getLogger("io.refloat");
   private final @Nullable Level levelBefore = logger.getLevel();
+  private final List<String> expected = new ArrayList<>();
   private @Nullable SimulatedNode driver;
 
   /** Watches until it is closed. */
@@ -29,9 +32,16 @@ public final class LoggedBugs extends UnsynchronizedAppenderBase<ILoggingEvent>
     logger.addAppender(this);
   }
 
+  /** Lets errors pass that begin so, for a run that goes beyond the fault model. */
+  void expect(String beginning) {
+    expected.add(beginning);
+  }
+
   @Override
   protected void append(ILoggingEvent event) {
-    if (driver != null && event.getLevel().equals(Level.ERROR)) {
+    if (driver != null
+        && event.getLevel().equals(Level.ERROR)
+        && expected.stream().noneMatch(event.getFormattedMessage()::startsWith)) {
       Throwable bug =
           event.getThrowableProxy() instanceof ThrowableProxy it ? it.getThrowable() : null;
       String message =

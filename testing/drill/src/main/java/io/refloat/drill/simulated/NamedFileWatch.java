@@ -106,7 +106,8 @@ final class NamedFileWatch implements StepWatcher {
     if (strays.contains(path)) {
       fail(path + " is named, though a sweep would have deleted it");
     }
-    if (!storage.list(path, "", 1).contains(new StoragePath(path))) {
+    if (!storage.list(path, "", 1).contains(new StoragePath(path))
+        && !storage.silentNodes().contains(path)) {
       fail(path + " is named, but missing");
     }
   }

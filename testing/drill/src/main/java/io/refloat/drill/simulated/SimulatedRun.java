@@ -42,8 +42,8 @@ import org.slf4j.LoggerFactory;
 /**
  * One seed: load, operations and faults; healing, after which everything must come to rest by
  * itself; a full scan; a restart of everything; another scan; and the check of the whole record.
- * Some seeds then go on to a {@link CatalogCut}, to {@link FullStorage} or to {@link
- * ClocksSetBack}.
+ * Each seed then goes on to a {@link CatalogCut}, to {@link FullStorage}, to {@link ClocksSetBack}
+ * or to an {@link AbandonedLog}.
  */
 public final class SimulatedRun {
   private static final Logger log = LoggerFactory.getLogger(SimulatedRun.class);
@@ -57,9 +57,6 @@ public final class SimulatedRun {
 
   private static final int SEEDS_PER_OLD_CLUSTER = 3;
 
-  /** So does a cut that outlasts the limit on an outage. */
-  private static final int SEEDS_PER_CATALOG_CUT = 4;
-
   /** Few, since it leaves less unflushed for the recoveries to find. */
   private static final int SEEDS_PER_MAINTENANCE = 5;
 
@@ -70,8 +67,6 @@ public final class SimulatedRun {
   private static final int SEEDS_PER_TRIALS = 3 * SEEDS_PER_OLD_CLUSTER;
 
   private static final int SEEDS_PER_LOSS_OF_STATE = 3;
-  private static final int SEEDS_PER_FULL_STORAGE = 4;
-  private static final int SEEDS_PER_CLOCKS_SET_BACK = 4;
 
   private static final Duration SWEPT_WITHIN = Duration.ofMinutes(11);
 
@@ -81,6 +76,7 @@ public final class SimulatedRun {
   final SimulatedStore store;
   private final RefloatClient client;
   private final Watchdog watchdog;
+  private final LoggedBugs bugs;
 
   /**
    * How much a run did.
@@ -121,8 +117,13 @@ public final class SimulatedRun {
   record Suffered(int faults, Stalker stalker) {}
 
   private SimulatedRun(
-      long seed, Simulation simulation, long heapBytes, ClusterVersion firstVersion) {
+      long seed,
+      Simulation simulation,
+      long heapBytes,
+      ClusterVersion firstVersion,
+      LoggedBugs bugs) {
     this.seed = seed;
+    this.bugs = bugs;
     driver = simulation.driver();
     knobs = Knobs.draw(simulation.random());
     BalancerSettings balancer = Knobs.drawBalancer(new SplittableRandom(seed).split());
@@ -161,7 +162,8 @@ public final class SimulatedRun {
               seed,
               world -> {
                 bugs.watch(world.driver());
-                value.set(script.perform(new SimulatedRun(seed, world, heapBytes, firstVersion)));
+                value.set(
+                    script.perform(new SimulatedRun(seed, world, heapBytes, firstVersion, bugs)));
               });
       return new Ended<>(Objects.requireNonNull(value.get()), digest);
     }
@@ -184,18 +186,8 @@ public final class SimulatedRun {
       upgrade.requireEveryServerToKnow();
       LoadReport report = load.verify();
       requireNoViolation(report);
-      if (seed % SEEDS_PER_CATALOG_CUT == 1) {
-        requireNoViolation(new CatalogCut(store, knobs).run());
-        comeToRest();
-      }
-      if (seed % SEEDS_PER_FULL_STORAGE == 2) {
-        requireNoViolation(new FullStorage(store, knobs).run());
-        comeToRest();
-      }
-      if (seed % SEEDS_PER_CLOCKS_SET_BACK == 3) {
-        requireNoViolation(new ClocksSetBack(store, knobs).run());
-        comeToRest();
-      }
+      requireNoViolation(sufferARarerFault());
+      comeToRest();
       watching.interrupt();
       if (seed % SEEDS_PER_SWEEP == 0) {
         dropEverythingAndAwaitTheSweep();
@@ -208,6 +200,16 @@ public final class SimulatedRun {
           suffered.stalker().reached(),
           report.unaskedByKind());
     }
+  }
+
+  /** Each costs as much as the rest of a run, so a seed has only one. */
+  private LoadReport sufferARarerFault() throws InterruptedException {
+    return switch (Math.floorMod(seed, 4)) {
+      case 0 -> new AbandonedLog(this, bugs).perform();
+      case 1 -> new CatalogCut(store, knobs).run();
+      case 2 -> new FullStorage(store, knobs).run();
+      default -> new ClocksSetBack(store, knobs).run();
+    };
   }
 
   private List<TrialOperators.Trial> trialsWith(TrialOperators.Trial files) {
@@ -363,7 +365,7 @@ public final class SimulatedRun {
     }
   }
 
-  private boolean serves(ClusterStatus status) {
+  boolean serves(ClusterStatus status) {
     long live =
         status.getServersList().stream()
             .filter(server -> server.getState() == ServerStatus.State.LIVE)

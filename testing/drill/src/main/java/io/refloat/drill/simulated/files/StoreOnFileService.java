@@ -138,12 +138,13 @@ public final class StoreOnFileService implements Closeable {
     inRack(rack).forEach(StorageHost::start);
   }
 
-  /** Any host of the store or its file service. */
+  /** Those of the store and of its file service. */
+  List<StorageHost> hosts() {
+    return Stream.concat(hosts.stream(), files.hosts().stream()).toList();
+  }
+
   StorageHost host(String name) {
-    return Stream.concat(hosts.stream(), files.hosts().stream())
-        .filter(host -> host.name.equals(name))
-        .findAny()
-        .orElseThrow();
+    return hosts().stream().filter(host -> host.name.equals(name)).findAny().orElseThrow();
   }
 
   SimulatedFileService files() {

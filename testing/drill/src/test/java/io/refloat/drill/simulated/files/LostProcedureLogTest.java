@@ -82,7 +82,9 @@ class LostProcedureLogTest {
             for (StorageHost host : store.hosts()) {
               host.kill();
             }
-            store.hosts().stream().filter(it -> !destroyed.contains(it)).forEach(StorageHost::start);
+            store.hosts().stream()
+                .filter(it -> !destroyed.contains(it))
+                .forEach(StorageHost::start);
             assertThatThrownBy(() -> store.connect(ClientOptions.DEFAULT).admin().tables())
                 .isInstanceOf(RefloatException.class);
 
