@@ -12,7 +12,7 @@ We learnt that only when five of its tests failed at version 10. Four "cold" rea
 |---|---|
 | Refuse it, and send the operator through release 0.0.10 | The least code. But stored data must open in every later release |
 | A command that raises a stopped cluster | It would have to run the catalog and replay the procedure log, which is a start under another name |
-| Each node raises its own folder as it starts | One new node that is started by mistake among old ones could then never go back, and would claim version 10 to nodes of 0.1, which would believe it |
+| Each node raises its own folder as it starts | One new node that is started by mistake among old ones could then never go back, and would claim version 10 to nodes of 0.0.10, which would believe it |
 | **The catalog's leader and the active coordinator each raise their own log** | Chosen. It is the same record that finalizing writes, so operations that were under way already had to survive it |
 
 A running older cluster turns new members away, so a leader of this build proves that most members were replaced. Until it has raised the counter, nobody learns a version: not from a folder, and not from a member that does not lead.
@@ -33,7 +33,7 @@ A new catalog raises its counter to the newest version before it begins its firs
 ## Read leases
 
 No read had used one since [storage confirms them all](../bugs/lease-outlasts-a-suspension.md), but heirs still waited them out. The waits, `LeaseExpiries` and the state's two fields are gone, and the stored numbers are skipped.
-One case is left to the upgrade steps. If a server of 0.1 still has a lease and dies under a new coordinator, nobody records the lease's end, and a coordinator of 0.1 would refuse to replay a split or drop of its shards that came before they reopened.
+One case is left to the upgrade steps. If a server of 0.0.10 still has a lease and dies under a new coordinator, nobody records the lease's end, and a coordinator of 0.1 would refuse to replay a split or drop of its shards that came before they reopened.
 
 Three tests of commands had used the wait to make an open slow. They now slow the reading of a dead log.
 

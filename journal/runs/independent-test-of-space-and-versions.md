@@ -15,9 +15,9 @@ All four are fixed. The simulation's storage could have shown neither of the las
 
 ## What held
 
-**Release 0.1 and this build at version 10.** Ten real nodes began on 0.1. Then only the servers were new, then all but the servers, then all, and then none again, each time after `kill -9` and without load.
+**Release 0.0.10 and this build at version 10.** Ten real nodes began on 0.0.10. Then only the servers were new, then all but the servers, then all, and then none again, each time after `kill -9` and without load.
 In the three middle stages the new client tried an append, two deletes by time, a comparison, a table of any milliseconds, an attribute, read-only and disable. Each was refused.
-Bulk loads from both clients, splits, snapshots, clones, backups, drops with undrops and range deletes went through. Release 0.1 then showed the same 3,607 versions, found no violation, and restored, verified and deleted the new build's backups in an adopted place.
+Bulk loads from both clients, splits, snapshots, clones, backups, drops with undrops and range deletes went through. Release 0.0.10 then showed the same 3,607 versions, found no violation, and restored, verified and deleted the new build's backups in an adopted place.
 
 **The rise to 10 with crashes.** The stored clusters of versions 3 and 5 to 9 were each killed whole three times, within 0.4 s of the catalog's finding a leader, of the coordinator's takeover, and of its becoming active. Each then showed every cell, at version 10, with no violation. No kill is known to have fallen between two of the catalog's steps, which are submitted together.
 
@@ -41,7 +41,7 @@ Bulk loads from both clients, splits, snapshots, clones, backups, drops with und
 
 All of the replaced tests that were compared are as strict, or test what no longer exists, but for three.
 
-- The check that space in files of format 2 comes back unasked had no successor. The stored clusters' files are too small for a survey, so `OldGarbageTest` uses one that release 0.1 flushed at version 5. Its case of expiry fails if a survey ignores that a file has no summary. Its case of deletes was not seen to fail.
+- The check that space in files of format 2 comes back unasked had no successor. The stored clusters' files are too small for a survey, so `OldGarbageTest` uses one that release 0.0.10 flushed at version 5. Its case of expiry fails if a survey ignores that a file has no summary. Its case of deletes was not seen to fail.
 - `ForgottenCoordinatorTest` had lost its case of a build without versions, rather than turned it round. It has it again.
 - `FullDisksTest.twoFullNodesAmongManyStopNothingAndKeepTheirReserves` allows a full node 500 bytes instead of none. That is looser, but a spare's note needs it.
 

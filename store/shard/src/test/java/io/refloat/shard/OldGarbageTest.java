@@ -19,7 +19,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 /**
- * Space comes back unasked from files that have no summary. Release 0.1 flushed {@code
+ * Space comes back unasked from files that have no summary. Release 0.0.10 flushed {@code
  * format-2.sorted} at cluster version 5, with 900 random bytes in g:a of each of 20 rows.
  */
 class OldGarbageTest {
