@@ -13,6 +13,7 @@ These have the most to teach:
 
 | id | what happened | status |
 |---|---|---|
+| CO8 | [A standby that cannot read the lost log deposes the coordinator that has the state](blind-standby-defeats-the-rescue.md) | fixed for one of the two logs |
 | TS1 | [A rewrite that had no room stopped all merges, and then the shard's writes](rewrite-without-room-stopped-merges.md) | fixed in part |
 | RV4 | [A truncation keeps thousands of busy shards closed](truncation-pauses-busy-shards.md) | fixed in part |
 | ST11 | [Deleting rows does not end a full cluster's refusal of writes](full-disks-cannot-be-compacted.md) | open |
@@ -98,6 +99,8 @@ These have the most to teach:
 
 | id | what happened | status |
 |---|---|---|
+| TL2 | [A coordinator that resigned on full disks never came back](resignation-drops-the-only-state.md) | fixed |
+| TL1 | [A lost split was not made up for](undone-move-left-its-shard-offline.md) | fixed |
 | TN2, TN3, TN4, TN5 | [A server used a learned coordinator for less than a listed one](learned-coordinators-were-second-class.md) | fixed |
 | TS4 | [A restore was rolled back to spare an undo, which was deleted all the same](rolled-back-restore-still-cost-the-undo.md) | fixed |
 | TS3 | [One failed rewrite gave most of the ballast to another program](rewrite-gave-the-ballast-away.md) | fixed |
@@ -121,7 +124,6 @@ These have the most to teach:
 | G6 | [A gateway refuses some small changes to very large rows](small-changes-to-large-rows-are-refused.md) | fixed |
 | CO15, BP2 | [A busy shard was never compacted between frequent loads](frequent-loads-stopped-compaction.md) | fixed |
 | CO20 | [A purge frees nothing while its tokens have no room](purge-waits-for-room-for-tokens.md) | fixed |
-| CO8 | [A standby that cannot read the lost log deposes the coordinator that has the state](blind-standby-defeats-the-rescue.md) | fixed |
 | OT16 | [A coordinator resigns with the only copy of the state](resignation-drops-the-only-state.md) | fixed |
 | CO2 | [A load replaced the versions of an earlier one](two-loads-shared-a-millisecond.md) | fixed |
 | SD8, SD9 | [Three seeds of the store failed at the close](three-seeds-at-the-close.md) | fixed |

@@ -36,6 +36,7 @@ In older pages, "the last round" means the fixes that followed `0c425d1a`.
 - [What a dashboard's reads cost](dashboards.md)
 - [What the fixes up to version 10 cost](cost-at-version-10.md)
 - [Published programs for HBase, and the cost of its API](hbase-programs.md)
+- [Instruments for overload](instruments-for-overload.md): brownout, a write's cost, slow nodes and bad neighbours
 
 ## Independent checks of the promises
 
@@ -70,7 +71,7 @@ In older pages, "the last round" means the fixes that followed `0c425d1a`.
 - [An independent test of snapshots, backups and blocks by columns](independent-test-of-snapshots.md)
 - [An independent hunt in version 7's mechanisms](independent-hunt-version-7.md)
 - [A new user follows the manual at version 8](new-user-at-version-8.md)
-- Independent tests at version 11: [cells, settings and time](cells-settings-and-time-at-version-11.md); [space, versions, backups and exports](independent-test-of-space-and-versions.md); [the client's routing and learned addresses](testing-routing-and-addresses.md)
+- Independent tests at version 11: [cells, settings and time](cells-settings-and-time-at-version-11.md); [space, versions, backups and exports](independent-test-of-space-and-versions.md); [the client's routing and learned addresses](testing-routing-and-addresses.md); [the twin log, and giving data up](twin-log-and-giving-up.md)
 
 ## Where each stage of the work ended
 
