@@ -16,7 +16,7 @@ class StoredFormatsTest {
     "BLOCK,              11, ca66ba06",
     "COLUMN_BLOCK,       11, c99480a8",
     "SORTED_FILE,        11, 066fd1d9",
-    "SUMMARIZED_FILE,    11, d7a7b5d9",
+    "SUMMARIZED_FILE,    11, f908a11d",
     "DEDUP_TABLE,        11, e8264628",
     "MANIFEST,           11, 9c999c05",
     "LOCATOR,            11, 40b19142",

@@ -17,7 +17,12 @@ final class SampleCells {
   private SampleCells() {}
 
   static List<StoredCell> first(int count) {
-    return IntStream.range(0, count).mapToObj(SampleCells::numbered).toList();
+    return IntStream.range(0, count).mapToObj(it -> numbered(it, 1)).toList();
+  }
+
+  /** The same with no values in the tombstones, which a file's writer takes for ranges of time. */
+  static List<StoredCell> firstOfAFile(int count) {
+    return IntStream.range(0, count).mapToObj(it -> numbered(it, it % 2 == 0 ? 1 : 0)).toList();
   }
 
   static StoredCell beforeRow(int row) {
@@ -29,9 +34,9 @@ final class SampleCells {
     var _ = List.of(cell.copyRow(), cell.copyQualifier(), cell.copyValue());
   }
 
-  private static StoredCell numbered(int number) {
+  private static StoredCell numbered(int number, int valueBytes) {
     byte[] key = {(byte) (number / CELLS_IN_A_ROW), (byte) number};
-    var in = new ByteReader(Arrays.copyOf(key, key.length + (number == CHUNKED ? 300 : 1)));
+    var in = new ByteReader(Arrays.copyOf(key, key.length + (number == CHUNKED ? 300 : valueBytes)));
     var cell = new StoredCell();
     cell.readRow(in, 1);
     cell.readColumn(number % 2 == 0 ? CellType.PUT : CellType.DELETE_COLUMN, 1, in, 1);

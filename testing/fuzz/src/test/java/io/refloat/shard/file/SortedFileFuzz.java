@@ -80,7 +80,7 @@ public final class SortedFileFuzz implements FuzzTarget {
               file.writeBytes(FuzzTarget.bytesOf(part));
             },
             FileLayout.small(BLOCK_BYTES));
-    SampleCells.first(CELLS).forEach(writer::add);
+    SampleCells.firstOfAFile(CELLS).forEach(writer::add);
     var _ = writer.finish(new WriteHistorySnapshot(new Sequence(1, CELLS), 0, new byte[1]));
     lengths.removeLast(); // the footer
     return new SortedFileFuzz(false, file.toByteArray(), lengths, writer.tailBytes());
