@@ -14,3 +14,10 @@ The same test had just shown another pile, of replies that waited for a later ta
 ## Fix
 
 A refusal lets go of the page at once. The test then passed at the same load. The cause was found by reading, not from a heap dump, and no test stages it without load.
+
+## A third pile
+
+The test went on failing in the whole gateway suite, four times of four, and passed alone. We first guessed that `SpanReader` kept rows too long, and a page without its rows changed nothing. A heap dump ended the guessing.
+Beside the 28 pages that were paid for, it had 29 that only an open call kept. Their requests had been sent twice, and had ended by the other attempt. The first attempt's call still held the request, and so its answer. Each page of 2 MB takes a whole region of 4 MB, so the heap was full.
+
+A scan's request now forgets its answer once its caller has been told. We did not trace why the requests were sent twice. A shard map that was replaced while they were out would explain it. Gets keep their answers in the same way, and were left alone.

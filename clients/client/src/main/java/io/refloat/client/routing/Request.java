@@ -30,7 +30,9 @@ final class Request {
   final Message body;
   final int bytes;
   final SendQueue.Key laneKey;
-  final Promise<Message> result = new Promise<>();
+
+  /** A scan's caller takes it before the request is submitted: see {@link #forgetAnswer}. */
+  volatile Promise<Message> result = new Promise<>();
 
   /** Changed only by a {@link Turn}, under this request's lock. */
   volatile RequestState state = UNADMITTED;
@@ -121,6 +123,21 @@ final class Request {
       reads |= use == Put.TimestampUse.IN_PLACE || use == Put.TimestampUse.IN_PLACE_OF_ANY;
     }
     return reads;
+  }
+
+  /**
+   * For when a scan's caller has been told. An earlier attempt may still be out, and keep this
+   * request for seconds, while nobody counts the memory of the rows in its answer any more.
+   */
+  synchronized void forgetAnswer() {
+    RequestState.Ending ending = state.ending();
+    if (kind == RequestKind.SCAN && ending != null && ending.answer() != null) {
+      Message nothing = ending.answer().getDefaultInstanceForType();
+      var told = new Promise<Message>();
+      told.succeed(nothing);
+      result = told;
+      state = state.ended(new RequestState.Ending(nothing, null));
+    }
   }
 
   boolean wasAdmitted() {

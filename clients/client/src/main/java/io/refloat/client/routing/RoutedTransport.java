@@ -112,8 +112,9 @@ record RoutedTransport(
   }
 
   private CompletableFuture<ScanReply> submit(Request request) {
+    CompletableFuture<ScanReply> page = request.answer(); // first, since the request lets go of it
     router.submit(marked(List.of(request)));
-    return request.answer();
+    return page;
   }
 
   private List<Request> marked(List<Request> requests) {

@@ -92,6 +92,7 @@ final class Turn {
       for (Request request : ended) {
         Ending ending = Objects.requireNonNull(request.state.ending());
         request.result.settle(ending.answer(), ending.failure());
+        request.forgetAnswer();
       }
       router.outstanding.unlist(ended);
       ended.clear();

@@ -36,7 +36,8 @@ final class SampleCells {
 
   private static StoredCell numbered(int number, int valueBytes) {
     byte[] key = {(byte) (number / CELLS_IN_A_ROW), (byte) number};
-    var in = new ByteReader(Arrays.copyOf(key, key.length + (number == CHUNKED ? 300 : valueBytes)));
+    var in =
+        new ByteReader(Arrays.copyOf(key, key.length + (number == CHUNKED ? 300 : valueBytes)));
     var cell = new StoredCell();
     cell.readRow(in, 1);
     cell.readColumn(number % 2 == 0 ? CellType.PUT : CellType.DELETE_COLUMN, 1, in, 1);
