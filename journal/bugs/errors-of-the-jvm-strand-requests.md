@@ -61,5 +61,9 @@ The wait that `RefloatException` falls back on, in a pool with no spare thread, 
 `ActiveCoordinator` kept flags that said a question or an alarm was under way, and the thread of callbacks could end while it waited. `RealThreadsTest` overflows real stacks at every depth of `writeAsync`, beside eight writers.
 The expected failures of `LostAlarmsTest` now pass unchanged. `BatchOrderTest.andGivesUpAtItsDeadline` is for the pool.
 
+**The test's own network hung.** `RealThreadsTest` hung in 16 of 103 runs. In the three hangs that were dumped, one of its servers had tasks queued and a worker asleep.
+The likely cause is a stack that overflowed inside the JDK's executor, before the worker was woken. A timed wait on the same queue did not cure it. With a loop that takes no lock and wakes by itself, 149 of 149 runs passed, on the same assertions.
+So the test says nothing of a real loop that is left asleep.
+
 **Not covered.** The calls of `Admin` still have only their own alarms. An error inside Netty or gRPC can still break a connection, or leave a loop asleep until its next event; requests then end by their timeouts.
 A class that is first used with no stack left can never be initialised, which is the JVM's rule.

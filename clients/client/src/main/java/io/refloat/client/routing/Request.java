@@ -131,7 +131,7 @@ final class Request {
    */
   synchronized void forgetAnswer() {
     RequestState.Ending ending = state.ending();
-    if (kind == RequestKind.SCAN && ending != null && ending.answer() != null) {
+    if (ending != null && ending.answer() != null) {
       Message nothing = ending.answer().getDefaultInstanceForType();
       var told = new Promise<Message>();
       told.succeed(nothing);

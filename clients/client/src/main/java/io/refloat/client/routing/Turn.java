@@ -92,7 +92,9 @@ final class Turn {
       for (Request request : ended) {
         Ending ending = Objects.requireNonNull(request.state.ending());
         request.result.settle(ending.answer(), ending.failure());
-        request.forgetAnswer();
+        if (request.kind == RequestKind.SCAN) {
+          request.forgetAnswer();
+        }
       }
       router.outstanding.unlist(ended);
       ended.clear();
