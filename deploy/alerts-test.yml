@@ -135,3 +135,44 @@ tests:
       - {series: 'refloat_repair_bytes_total{instance="a"}', values: 0+1000000x60}
     alert_rule_test:
       - {alertname: RefloatUnderReplicated, eval_time: 50m}
+  - name: slow requests raise a ticket across a takeover, and one bad minute does not
+    interval: 1m
+    input_series:
+      - series: refloat_caller_slow_ratio{instance="a", caller="dash"}
+        values: 0.25x5 stale
+      - series: refloat_caller_slow_ratio{instance="b", caller="dash"}
+        values: _x6 0.25x20
+      - series: refloat_caller_slow_ratio{instance="a", caller="brief"}
+        values: 0 1 0x20
+    alert_rule_test:
+      - alertname: RefloatRequestsSlow
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: ticket, caller: dash}
+            exp_annotations: {summary: "25% of the requests by 'dash' are slow"}
+  - name: a late backup stays late through a takeover
+    interval: 1m
+    input_series:
+      - series: refloat_backup_age_seconds{instance="a", schedule="site"}
+        values: 7200 7260 stale
+      - series: refloat_backup_age_limit_seconds{instance="a", schedule="site"}
+        values: 5400 5400 stale
+    alert_rule_test:
+      - alertname: RefloatBackupsLate
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: ticket, schedule: site}
+            exp_annotations: {summary: Schedule site has left writes in no backup for 2h 1m 0s}
+  - name: a table that stays near its limit on space raises a ticket
+    interval: 15s
+    input_series:
+      - {series: 'refloat_space_used_bytes{instance="a", table="t"}', values: 95x40}
+      - {series: 'refloat_space_limit_bytes{instance="a", table="t"}', values: 100x40}
+      - {series: 'refloat_space_used_bytes{instance="a", table="u"}', values: 50x40}
+      - {series: 'refloat_space_limit_bytes{instance="a", table="u"}', values: 100x40}
+    alert_rule_test:
+      - alertname: RefloatTableNearItsLimit
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: ticket, table: t}
+            exp_annotations: {summary: "Table 't' has used 95% of its space"}

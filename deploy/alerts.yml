@@ -115,6 +115,11 @@ groups:
         for: 15m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} waits long for its WAL"}
+      - alert: RefloatRequestsSlow
+        expr: max by (caller) (avg_over_time(refloat_caller_slow_ratio[5m])) > 0.01
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value | humanizePercentage }} of the requests by '{{ $labels.caller }}' are slow"}
       - alert: RefloatMemtablesFull
         expr: refloat_memtable_bytes / refloat_memtable_limit_bytes > 0.95
         for: 10m
@@ -130,6 +135,11 @@ groups:
         for: 15m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} has less than a fifth of its disk free"}
+      - alert: RefloatTableNearItsLimit
+        expr: max by (table) (last_over_time(refloat_space_used_bytes[1m]) / last_over_time(refloat_space_limit_bytes[1m])) > 0.9
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "Table '{{ $labels.table }}' has used {{ $value | humanizePercentage }} of its space"}
       - alert: RefloatDiskDead
         expr: refloat_disk_dead == 1
         for: 2m
@@ -139,6 +149,17 @@ groups:
         expr: increase(refloat_damaged_copies_total[1h]) > 0
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} has found damage on its disk"}
+      - alert: RefloatBackupsLate
+        expr: >-
+          max by (schedule) (max_over_time(refloat_backup_age_seconds[5m]))
+          > max by (schedule) (max_over_time(refloat_backup_age_limit_seconds[5m]))
+        labels: {severity: ticket}
+        annotations: {summary: "Schedule {{ $labels.schedule }} has left writes in no backup for {{ $value | humanizeDuration }}"}
+      - alert: RefloatBackupsFailing
+        expr: max by (schedule) (last_over_time(refloat_backup_failing[5m])) == 1
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "Schedule {{ $labels.schedule }} keeps failing; 'refloat backup schedule list' says why"}
       - alert: RefloatCertificateExpiresSoon
         expr: refloat_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: ticket}
@@ -152,4 +173,4 @@ groups:
         expr: increase(refloat_access_denied_total[10m]) > 0
         for: 15m
         labels: {severity: ticket}
-        annotations: {summary: "Somebody keeps asking {{ $labels.instance }} for what its role forbids"}
+        annotations: {summary: "Somebody keeps asking {{ $labels.instance }} for what its role or grants forbid"}

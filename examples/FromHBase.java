@@ -35,8 +35,21 @@ import org.apache.hadoop.hbase.client.Get;
 import org.apache.hadoop.hbase.client.RegionInfo;
 
 /** Copies a table from HBase, or compares the two, region by region. See docs/using/from-hbase.md. */
-public record FromHBase(Connection hbase, TableName source, RefloatClient refloat, String target) {
+public record FromHBase(
+    Connection hbase, TableName source, RefloatClient refloat, String target, boolean inMillis) {
   private static final int BYTES_IN_FLIGHT = 1 << 20;
+
+  /** Counts in milliseconds if the table stores those, since not all of them fit microseconds. */
+  public FromHBase(Connection hbase, TableName source, RefloatClient refloat, String target) {
+    this(
+        hbase,
+        source,
+        refloat,
+        target,
+        refloat.admin().tables().stream()
+            .filter(it -> it.name().equals(target))
+            .allMatch(it -> it.granularity() == Granularity.ANY_MILLIS));
+  }
 
   public static void main(String[] args) throws IOException {
     if (args.length != 4 || !List.of("copy", "compare").contains(args[0])) {
@@ -98,7 +111,8 @@ public record FromHBase(Connection hbase, TableName source, RefloatClient refloa
   private void copyLive(List<ByteString> splits) {
     String notes = notesTable();
     if (!exists(notes)) {
-      refloat.admin().run(createTable(notes, familiesWithoutLimits(target), splits));
+      Granularity granularity = refloat.admin().table(target).granularity();
+      refloat.admin().run(createTable(notes, familiesWithoutLimits(target), splits, granularity));
     }
     var missing = new ArrayList<>(familiesWithoutLimits(target));
     missing.removeAll(familiesWithoutLimits(notes));
@@ -122,7 +136,7 @@ public record FromHBase(Connection hbase, TableName source, RefloatClient refloa
 
   /** On a large table, this is the task to give to Spark or MapReduce. */
   private List<Long> stage(Scan range, long load) {
-    try (BulkLoad part = refloat.joinBulkLoad(load)) {
+    try (BulkLoad part = refloat.joinBulkLoad(load).inMillis()) {
       readHBase(range, part::put);
       return part.writeFiles();
     }
@@ -156,15 +170,27 @@ public record FromHBase(Connection hbase, TableName source, RefloatClient refloa
     copyBatch(table, notes, batch);
   }
 
-  private record Version(ByteString row, Cell cell) {
-    RowChange put() {
-      return RowChange.of(row)
-          .put(cell.family(), cell.qualifier(), cell.timestampMicros(), cell.value());
-    }
+  private record Version(ByteString row, Cell cell) {}
+
+  private RowChange put(Version version) {
+    Cell cell = version.cell();
+    return change(version.row()).put(cell.family(), cell.qualifier(), cell.timestamp(), cell.value());
   }
 
-  private static List<Version> leftByAnEarlierCopy(Table notes, Scan range) {
-    return notes.scan(range.select(Cells.NEWEST.versions(Integer.MAX_VALUE))).stream()
+  private RowChange change(ByteString row) {
+    return inMillis ? RowChange.of(row).inMillis() : RowChange.of(row);
+  }
+
+  private Cells allVersions() {
+    return (inMillis ? Cells.NEWEST.inMillis() : Cells.NEWEST).versions(Integer.MAX_VALUE);
+  }
+
+  private long unitsInAMilli() {
+    return inMillis ? 1 : 1_000;
+  }
+
+  private List<Version> leftByAnEarlierCopy(Table notes, Scan range) {
+    return notes.scan(range.select(allVersions())).stream()
         .flatMap(row -> row.cells().stream().map(cell -> new Version(row.key(), cell)))
         .toList();
   }
@@ -174,7 +200,7 @@ public record FromHBase(Connection hbase, TableName source, RefloatClient refloa
    * yet to reach Refloat. Likewise for a put, if HBase still lacks a version that we took back.
    */
   private void copyBatch(Table table, Table notes, List<Version> batch) {
-    notes.writeAll(batch.stream().map(Version::put).toList());
+    notes.writeAll(batch.stream().map(this::put).toList());
     for (List<Version> left = batch; !left.isEmpty(); ) {
       left.stream().map(it -> putIfAbsent(table, it)).toList().forEach(CompletableFuture::join);
       List<Version> deleted = inHBase(left, false);
@@ -189,23 +215,23 @@ public record FromHBase(Connection hbase, TableName source, RefloatClient refloa
         batch.stream().map(Version::row).distinct().map(it -> RowChange.of(it).deleteRow()).toList());
   }
 
-  private static CompletableFuture<?> putIfAbsent(Table table, Version version) {
+  private CompletableFuture<?> putIfAbsent(Table table, Version version) {
     Cell cell = version.cell();
-    long micros = cell.timestampMicros();
-    Cells same = Cells.NEWEST.column(cell.family(), cell.qualifier()).between(micros, micros + 1);
-    return table.writeAsync(version.put().onlyIfUnchanged(same, List.of()));
+    long time = cell.timestamp();
+    Cells same = allVersions().column(cell.family(), cell.qualifier()).between(time, time + 1);
+    return table.writeAsync(put(version).onlyIfUnchanged(same, List.of()));
   }
 
   /** One version is deleted by writing its column again without it. */
-  private static void takeBack(Table table, Version version) {
+  private void takeBack(Table table, Version version) {
     Cell cell = version.cell();
-    Cells column = Cells.NEWEST.column(cell.family(), cell.qualifier()).versions(Integer.MAX_VALUE);
+    Cells column = allVersions().column(cell.family(), cell.qualifier());
     while (true) {
       List<Cell> found = table.get(version.row(), column).map(Row::cells).orElse(List.of());
-      RowChange change = RowChange.of(version.row()).deleteColumn(cell.family(), cell.qualifier());
+      RowChange change = change(version.row()).deleteColumn(cell.family(), cell.qualifier());
       found.stream()
           .filter(it -> !it.equals(cell))
-          .forEach(it -> change.put(it.family(), it.qualifier(), it.timestampMicros(), it.value()));
+          .forEach(it -> change.put(it.family(), it.qualifier(), it.timestamp(), it.value()));
       if (!found.contains(cell) || table.write(change.onlyIfUnchanged(column, found)).applied()) {
         return;
       }
@@ -219,7 +245,7 @@ public record FromHBase(Connection hbase, TableName source, RefloatClient refloa
       gets.add(
           new Get(it.row().toByteArray())
               .addColumn(it.cell().family().getBytes(UTF_8), it.cell().qualifier().toByteArray())
-              .setTimestamp(it.cell().timestampMicros() / 1_000));
+              .setTimestamp(it.cell().timestamp() / unitsInAMilli()));
     }
     try (var table = hbase.getTable(source)) {
       boolean[] exists = table.exists(gets);
@@ -234,16 +260,16 @@ public record FromHBase(Connection hbase, TableName source, RefloatClient refloa
 
   private boolean compare(List<Family> families, List<ByteString> splits) {
     Map<String, Long> since =
-        families.stream().collect(Collectors.toMap(Family::name, FromHBase::oldestCompared));
+        families.stream().collect(Collectors.toMap(Family::name, this::oldestCompared));
     long differing = ranges(splits).parallelStream().filter(it -> !isSame(it, since)).count();
     System.out.printf("%d of %d ranges differ%n", differing, splits.size() + 1);
     return differing == 0;
   }
 
   /** A cell in the last tenth of its life might expire between the two reads. */
-  private static long oldestCompared(Family family) {
+  private long oldestCompared(Family family) {
     long age = family.maxAge().toMillis();
-    return age == 0 ? 0 : 1_000 * (System.currentTimeMillis() - age + age / 10);
+    return age == 0 ? 0 : unitsInAMilli() * (System.currentTimeMillis() - age + age / 10);
   }
 
   private boolean isSame(Scan range, Map<String, Long> since) {
@@ -251,7 +277,7 @@ public record FromHBase(Connection hbase, TableName source, RefloatClient refloa
     var here = new Digest(since);
     readHBase(range, there::add);
     for (Row row :
-        refloat.table(target).scan(range.select(Cells.NEWEST.versions(Integer.MAX_VALUE)))) {
+        refloat.table(target).scan(range.select(allVersions()))) {
       row.cells().forEach(cell -> here.add(row.key(), cell));
     }
     boolean same = there.cells == here.cells && there.sum == here.sum;
@@ -282,7 +308,7 @@ public record FromHBase(Connection hbase, TableName source, RefloatClient refloa
               new Cell(
                   new String(CellUtil.cloneFamily(it), UTF_8),
                   ByteString.copyFrom(CellUtil.cloneQualifier(it)),
-                  Math.multiplyExact(it.getTimestamp(), 1_000),
+                  Math.multiplyExact(it.getTimestamp(), unitsInAMilli()),
                   ByteString.copyFrom(CellUtil.cloneValue(it))));
         }
       }
@@ -312,12 +338,12 @@ public record FromHBase(Connection hbase, TableName source, RefloatClient refloa
     }
 
     void add(ByteString row, Cell cell) {
-      if (cell.timestampMicros() >= since.getOrDefault(cell.family(), 0L)) {
+      if (cell.timestamp() >= since.getOrDefault(cell.family(), 0L)) {
         var parts =
             List.of(row, ByteString.copyFromUtf8(cell.family()), cell.qualifier(), cell.value());
         var all = ByteBuffer.allocate(8 + parts.stream().mapToInt(it -> 4 + it.size()).sum());
         parts.forEach(it -> it.copyTo(all.putInt(it.size())));
-        all.putLong(cell.timestampMicros());
+        all.putLong(cell.timestamp());
         sum += UUID.nameUUIDFromBytes(all.array()).getLeastSignificantBits();
         cells++;
       }

@@ -2,6 +2,7 @@
 
 The journal says why Refloat is as it is. Each decision has a page with the problem, the options and their numbers, what was chosen, and the wrong guesses.
 A page tells of its own time, so its names and figures may be out of date. [The manual](../README.md#read-on) describes today's product, and its [glossary](../docs/glossary.md) explains the terms.
+Where a page ends with the exact rules, or the rules in brief, those are of cluster version 13, and have the detail that the manual leaves out.
 
 Refloat was written and tested by language models. The journal's developers, testers and reviewers are all models, and "independent" means one that had not written the code in question.
 
@@ -35,6 +36,7 @@ The rest of this page lists every decision, by area.
 - [Deciding that a server is dead](decisions/coordinator-failure-detection.md). Silence counts only while most other servers are heard.
 - [Ten causes of death, one rule](decisions/coordinator-symptoms.md)
 - [Finding a lost rack in 0.2 s](decisions/detecting-a-lost-rack.md). Datagrams, and several processes that fall silent together.
+- [Bursts of false suspicions, and verdicts that never came](decisions/false-suspicions.md)
 - [False alarms, and why a cut of 1.5 s costs 3.4](decisions/stall-cost-of-a-cut.md). The cause was TCP's backoff.
 - [Reading and fencing beside a rack that has just gone silent](decisions/storage-silent-rack.md)
 - [What the file service does when a rack falls silent](decisions/storage-and-a-lost-rack.md). It takes the detector's hint.
@@ -63,7 +65,7 @@ The rest of this page lists every decision, by area.
 - [From the death to the last open](decisions/recovery-opening.md)
 - [From the fence to the client's answers](decisions/recovery-after-the-fence.md). Heirs read ahead, and hold requests.
 - [Opening a shard without the catalog](decisions/recovery-recorded-locators.md). The coordinator records where each file's copies are.
-- [A cache that is large enough, and warm on an heir](decisions/server-warm-heirs.md)
+- [A cache that is large enough, and warm on an heir](decisions/server-warm-heirs.md). *The warming was deleted when files got outlines.*
 - [Opens that take long: what the coordinator sends, and when it gives up](decisions/coordinator-slow-opens.md)
 - [Heirs and splitters that creep: one rule](decisions/recovery-stragglers.md)
 - [Quarantine for a shard that kills its heirs](decisions/recovery-quarantine.md)
@@ -73,6 +75,12 @@ The rest of this page lists every decision, by area.
 - [Tracing a recovery](decisions/recovery-before-the-command.md). Heirs fetch their edits before the command, and large local clusters pin their nodes.
 - [Rehearsing recoveries](decisions/recovery-rehearsal.md). A toy cluster inside each process gets the code compiled.
 - [From a power cut to the last shard open](decisions/cold-start.md). Neither target was met.
+- [Opening a dead server's files without reading them](decisions/file-outlines.md)
+- [Closing busy shards with one checkpoint, and by one rule](decisions/closing-checkpoints.md)
+- [Putting data at rest](decisions/data-at-rest.md)
+- [Loading an orphan before its command](decisions/opening-before-the-command.md)
+- [The blackout around the opens](decisions/after-the-opens.md)
+- [Telling hundreds of servers of a lost rack](decisions/recovery-waves.md)
 
 ## Procedures and the coordinator
 
@@ -93,6 +101,7 @@ The rest of this page lists every decision, by area.
 - [Shard maps for thousands of clients](decisions/maps-for-thousands.md)
 - [One held call for all of a client's tables](decisions/one-watch-for-each-client.md)
 - [The procedure log is written twice](decisions/twin-log.md). The state outlives any three disks.
+- [A successor that is warm and connected](decisions/warm-successors.md)
 
 ## Shared storage
 
@@ -102,6 +111,7 @@ The rest of this page lists every decision, by area.
 - [One rule for slow file nodes](decisions/storage-peer-health.md)
 - [What an append and a read cost](decisions/storage-costs.md)
 - [Nothing is acknowledged from one rack](decisions/storage-two-racks.md)
+- [What lies beyond the fault model, and why](decisions/beyond-the-fault-model.md)
 - [Zones](decisions/zones.md). A rack's full name is `ZONE/RACK`.
 - [Copysets](decisions/storage-copysets.md)
 - [Repair](decisions/catalog-repair.md)
@@ -117,6 +127,9 @@ The rest of this page lists every decision, by area.
 - [The catalog among 600 file nodes and 600 servers](decisions/catalog-among-600.md)
 - [HDFS: how a log is fenced, and every way that we found for its writer to get past](decisions/hdfs-fencing.md). *The fence no longer uses lease recovery.*
 - [HDFS: silent DataNodes, and keeping Hadoop out of the way](decisions/hdfs-time-and-jars.md)
+- [Files reach the catalog's log in batches](decisions/catalog-batches.md)
+- [The catalog accounts by copyset](decisions/catalog-by-copyset.md)
+- [A new leader of the catalog: one recall, and no warming](decisions/catalog-successor.md)
 
 ## Time and expiry
 
@@ -137,7 +150,7 @@ The rest of this page lists every decision, by area.
 - [Which ways of confirming a read are safe](decisions/confirming-reads.md). Only all three copies, asked after the request arrived.
 - [Rows that do not fit in one reply](decisions/wide-rows.md)
 - [Why `twentieth` did not carry its load](decisions/client-carrying-the-load.md). The cause was one lock in the client.
-- [Twenty clients, and six hundred servers](decisions/client-fan-in.md). Servers gather small writes.
+- [Twenty clients, and six hundred servers](decisions/client-fan-in.md). *Replaced by the beat.*
 - [Writing flat out: three convoys](decisions/steady-write-rate.md)
 - [A server's requests, without changing threads](decisions/server-request-path.md)
 - [The client's and the transport's part of a request](decisions/client-request-path.md)
@@ -150,6 +163,15 @@ The rest of this page lists every decision, by area.
 - [Reads that pass the router's lock](decisions/direct-reads.md)
 - [Finding another way to a peer](decisions/relay.md). A tunnel through one other node.
 - [A request has one state machine, and a server's queue one owner](decisions/client-routing.md). It replaces direct reads.
+- [What an idle node costs](decisions/idle-nodes.md)
+- [Lanes to file nodes](decisions/lanes.md)
+- [Which writes may wait, and what a client does under overload](decisions/patient-writes-in-the-client.md)
+- [Reading a shard that has many runs](decisions/reading-many-runs.md)
+- [Streams that stand, and what a quiet client costs](decisions/standing-streams.md)
+- [Patient writes are read on a beat](decisions/the-beat.md)
+- [A beat's writes are run as one call](decisions/merged-calls.md)
+- [Small frames pass Netty's pipeline by](decisions/direct-sockets.md), with a write's roofline and the JVM's options
+- [A busy client looks at patient writes on a tick](decisions/client-ticks.md), and what 600 servers cost it
 
 ## Memory and overload
 
@@ -164,6 +186,13 @@ The rest of this page lists every decision, by area.
 - [Chaos on two cores, third attempt: know when processors are short](decisions/cpu-pressure.md)
 - [Why shards stayed away after faults had healed](decisions/liveness-after-faults.md)
 - [One link at a time](decisions/liveness-one-link-at-a-time.md)
+- [Cutting a very hot shard many ways](decisions/hot-shards.md)
+- [One admission, for a caller](decisions/one-admission.md)
+- [Limits across the whole cluster](decisions/cluster-wide-limits.md)
+- [Pacing bulk work by the harm that it does](decisions/pacing-bulk-work.md)
+- [Shedding at the server, by how long work has waited](decisions/shedding.md)
+- [Moving shards off a slow server](decisions/slow-servers.md)
+- [Heirs and moves on a noisy cluster](decisions/heirs-on-a-noisy-cluster.md)
 
 ## Files and compaction
 
@@ -177,6 +206,7 @@ The rest of this page lists every decision, by area.
 - [What splitting ahead costs the disk](decisions/steady-disk-bytes.md)
 - [Deleting data on full disks](decisions/making-room.md). Files that free more than they take may use the whole reserve.
 - [One list of who holds a file](decisions/file-holders.md)
+- [The periodic compaction leaves what will expire whole](decisions/sweeps.md)
 
 ## Features
 
@@ -194,14 +224,21 @@ The rest of this page lists every decision, by area.
 - [Disabled and read-only tables, and attributes](decisions/table-settings.md)
 - [HBase's API, on our own client](decisions/hbase-api.md)
 - [The gateway refuses Google's adapter for HBase](decisions/no-hbase-adapter.md). Its repairs left four known wrong answers, and deleting them alone would have added silent ones.
+- [Later backups, and S3's rates](decisions/later-backups.md)
+- [Schedules of backups](decisions/backup-schedules.md)
+- [Backups in pages](decisions/backups-in-pages.md)
+- [Large tables, a slice at a time](decisions/tables-in-slices.md)
+- [Snapshots as manifests in storage](decisions/snapshots-as-manifests.md)
 
 ## Operating and building
 
 - [One cluster version](decisions/cluster-version.md). It gates what a node sends, and never what it accepts.
 - [A stored cluster that every build must open](decisions/stored-cluster-fixture.md)
 - [Mutual TLS, and roles from certificates](decisions/security.md)
+- [Grants](decisions/grants.md)
 - [What a node believes on a caller's word](decisions/a-callers-word.md)
 - [Metrics, health checks and the configuration file](decisions/metrics.md)
+- [Who is to blame: usage by caller, table and row](decisions/top.md)
 - [The web console](decisions/console.md)
 - [Finding who is slow](decisions/finding-who-is-slow.md)
 - [A release, and many nodes on a real machine](decisions/deploy-machines.md)
@@ -228,8 +265,10 @@ The rest of this page lists every decision, by area.
 - [The failover table: cases that can fail](decisions/drill-failover.md)
 - [A hostile client](decisions/hostile-client.md)
 - [Fuzzing the decoders](decisions/fuzzing.md)
+- [Files with one job](decisions/files-with-one-job.md). What was split, and which repeats stay.
 - [Instruments for a blackout of under a second](decisions/drill-instruments.md)
 - [A probe that can show half a second](decisions/drill-cheap-probe.md)
 - [The main job on the tables that a metrics company has](decisions/drill-real-tables.md)
 - [One drill on many machines](decisions/drill-members.md)
 - [When chaos may excuse a refusal for lack of room](decisions/excusing-full-disks.md)
+- [A fleet with its files, on one machine](decisions/fleet-with-files.md)

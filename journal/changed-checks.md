@@ -617,3 +617,235 @@ Testers who had not written them compared the old tests with the new, and their 
 - **Restored:** the check of garbage in files of format 2, and a case of `ForgottenCoordinatorTest`.
 - **Compared only by their names:** the tests that `PageTest`, `JvmErrorsTest` and `RealThreadsTest` replace.
 - **Not read by anybody else:** the cases that were removed with versions below 10 or with Google's adapter, the fuzzers' seeds, `LostLogTest`, `SalvagedCellsTest`, `1cfbe20b`'s change to `FenceFaultsTest`, the excuses of `NamedFileWatch` and `LoggedBugs` for the one log that `AbandonedLog` hides, `DrillSubcommandTest`, and `StoreCommandsTest`'s comparison of exports, which now leaves out an export's random id.
+
+## At version 12
+
+These are their authors' accounts. [The second readings](#second-readings-at-version-12) follow.
+
+### The beat
+
+- **BeatTest** tested pacing by what is outstanding, which is gone. Its cases for one busy client, a large call and the crowd's leaving went with it. It now demands one append a beat for patient writes, an append for nine in ten awaited calls (it was one in two), and that neither an awaited write nor the first after a lull waits. BeatPortTest is new, on real sockets with and without TLS.
+- **FanInTest** has the same load, seeds and limit of 1.25 calls and appends a beat. The beat is now 10 ms and not 30, so its window has 30 beats and not 10.
+- **WideRunTest**'s `gatheredWrites` counts writes in patient calls, since replies no longer tell of the beat.
+
+### Lanes
+
+- `LoopConnectionsTest` removed with its class. `LanesTest` (tools/localcluster) covers the lanes that replace it: refusal, time-out, order of answers, roles, revocation.
+- `FileNodeTest.anAppendThatComesAsACallAndOnTheStreamIsWrittenAndSyncedOnce` removed: nothing is sent twice any more. `suchACallNeedsTheTokenAndEndsWithIt` is replaced by `AppendLaneTest.aHungSyncHoldsUpNoConfirmationAndNoFenceAndIsNeverAcknowledged` and `aLaneNeedsTheToken`.
+- `ArchitectureTest.packagesFormNoCycle`: `GrpcNetwork` may also assemble `protocol.lanes`, as it does `paths` and `probes`.
+
+### The client's streams and overload
+
+- The client's `OverloadTest` tested its guess. Its scenarios moved to the drills' `OverloadTest`, before a server's real `Admission`, with the same loads and limits but one: a refusal took no time at all, and may now take 500 ms, judged from the fifth second on, since the server must see a request wait. `OverloadDetectorTest` went with its class.
+- `LingerTest`: a blocked caller lingered beside a thousand futures, and now must not in either case.
+- `ServerBatcherTest`: the two cases on following `next_append_micros` went with it. The cases on the pace use writes in place of gets, which no longer linger, and a new one says so.
+- `CallStreamsTest` and `CallFramesTest` retire a stream by a timeout of hours, since another timeout no longer does. The assertions are the same.
+- Three cases of `ScannerTest` name their 70 s, and one of `WriteTest` expects 98 s left in place of 68. Under testing/, `ClientOptions.DEFAULT` became `DrillClients.OPTIONS`, which keeps 70 s (but in `FleetCluster`, and in tests written since). The tests of tools/cli and the gateway now have 100 s.
+- The planted bug `retry-renumbered`: only its context lines changed.
+
+### Admission
+
+- `RequestSchedulerTest.onAStarvedServerReadsThatNeverWaitLetOtherThreadsRun` now runs during a recovery, not in the minute after one. Its limit of 2 s rested on that minute's eight slots (GS1's rule), and failed with 256. Same limit and load; it no longer covers the time after a recovery, where `ReadConcurrency` acts (real threads only: `ReadConcurrencyTest`).
+- `RequestSchedulerTest.aStarvedServerOpens...`: stricter, over 40 reads begin once the shards are open (was over 7).
+- `FairQueueTest`, `CallRunnerTest`, `UnreadRepliesTest`: only the new types.
+- `SimulatedRun`: seeds 0 mod 7 end with a stuttering server, and 1 mod 7 (small memtables) with a flood (`StrainedStore`). Added after all else, before the sweep.
+
+### Waves
+
+- `QuarantineTest.aShardLeavesTheServerThatItWasJustMovedToIfThatIsEmptiedForATrial`: its staging assumed that the poison shard is not singled out by its first three crashes, which was luck (7 of 20 seeds failed on c0967bcd, and 9 of 20 later). It now moves a second shard along with the poison. Seed, limits and assertions are unchanged, and it passes 20 of 20 seeds.
+- `ShardPlacementTest`, `PendingCommandsTest`, `ExcessTest`: only constructors and the way that a load is reported.
+
+### Heirs
+
+- `SplitAheadTest.anHeirFetchesWhatWasHotBeforeItIsAskedForIt` is removed with the feature. Its last assertion (a cold get on an heir costs one read) has `FirstReadsTest`'s counts and the shard's `InheritanceTest.openingTakesOneReadForEachRunAndAGetOneMore` in its place.
+- `BlockCacheTest` passes a `BlockHandle` for an offset. No assertion changed.
+- `AbandonDamagedLogTest.aDamagedFlushNoteKeepsItsShardsOfflineUntilTheLogIsGivenUp` now runs with checkpoints off. It needs a log trimmed past the last manifest, and had had no manifest by luck of timing; a flush now brings one for its outline, which rightly makes the note needless. Seed, workload and assertions are unchanged. Nobody else has checked this yet.
+- `DataAtRest` (rack-loss, power-loss, lifetime) writes the same rows with 3 writers a server and batches of 1,000, in place of 32 and 250. A table of 1,000 shards or more with up to 400 KB each gets 3 flushes and not 7: every shard then has 3 files, where compaction had left 2.1 to 2.7 on average (by a model of the rule).
+- Odd seeds of `SimulatedRun` now prepare fences on storage in memory, which adds a path and changes their schedules.
+- The planted bugs `retries-forgotten-with-rows` and `pieces-skip-a-family` moved with their context only.
+
+### The catalog and the fleet
+
+- `MaskedWaits` (the file service's simulation; commit "Allow a simulated fence the wait that a seal without witnesses has"). **This is weaker in one case.** A fence had 3 s under any masked fault. After every file node has restarted, a seal has no witness and by design (fault model; journal/bugs/two-old-disks-look-like-a-shorter-log.md) waits `--call-ms`, 3 s, for a silent keeper. A change shifted seed 3 into: total power loss, a node's loss, the leader isolated 4.4 s later, and a fence of 3.015 s. It was traced to that wait (all three copies FOUND, the isolated member silent). The limit is now 3 s plus a call's time, only from such a restart until the catalog stops surveying. The product's wait was not shortened, since it guards acknowledged writes.
+- `RepairOrderTest.filesWithOneCopyOvertakeALongBacklog` also reads moves out of batches. Same assertion.
+- `StoreDrillsTest`'s small fleet now also loses both leaders and a second rack, repairs and takes two snapshots. It has all its old assertions. The first loss is no longer one without leaders; the second is.
+- `RandomCommands` also draws moves and batches, so its users' sequences differ. `ModelFleet` runs at the newest version.
+
+### Snapshots as manifests
+
+- `ClusterScenario.checkSound` and `SnapshotCrashTest` count the files in manifests as named, and the manifests as stored. `settled` also waits for storing and the search. `SimulatedCluster.settle` looks for manifests in the real storage. All as strict.
+- `NamedFileWatch.sweepOnPaper` skips a round in which a manifest was deleted since its image, as a real sweep would fail. `Watchdog.strays` spares the files in live manifests.
+- Planted afresh in the new code, and each caught in seed 1: `shared-file-collected`, `sweep-ignores-snapshots`, `-cleared-files`, `-loads`, `-restores`, `-servers`.
+- `StoredFormatsTest`: PROCEDURE_SNAPSHOT's checksum, for format 18.
+- `drill fleet --snapshots` takes them before the rack's loss, and ends with a deletion, a drop and an undrop.
+
+### Others
+
+- CO8's old case, with every log unreadable, is back as an expected failure. TS1 has one too.
+- `ModelTest` sweeps after one flush in ten, and some of its changes also read their picked time. Its seeds are the same.
+- `ArchitectureTest` counts `GrpcPort`, the serving half of `GrpcNetwork`, as that class. It lets `WatchedFuture` override the timed `get`, which only a user's program calls.
+- `Canaries`, which time a blackout, took any refusal for a shard that had not come back, and ended the drill if they could not be planted. No server used to shed a quiet client, and now one does when it is overloaded. The brief allows a refusal with a hint, so a refused canary is sent again every 200 ms, and so is the timed first get of a row. That time counts in the blackout, and the limit of 60 s stands. **It no longer fails a drill by itself** that a canary was shed; the brownout shows refusals.
+- Left out above, from version 11: a fuzzer's sample file got other tombstones, and so another checksum, and `RealThreadsTest` got a mock loop with no lock, since the JDK's executor hung after a stack overflow. Its assertions are the same.
+- `MaskedWaits` has its 3 s again. Only a log with no witness is excused, for as long as a silent fault overlapped its fence, and at most for a call's time: [the argument](bugs/a-lost-question-to-a-keeper.md#the-limit-of-3-s).
+- `MonthsSimulation`'s census leaves out `java.lang.invoke`, whose objects the JVM makes once for each call site. `OutsideFaultTest` compares members' results without their own clocks. The HBase of `SameAnswersAsHBaseTest` has a clock that stands within a batch, but for the case that shows both of its answers.
+- `StoredFormatsTest` has a new checksum for a checkpoint's manifest, which lost its hot lists and gained outlines.
+
+## Second readings at version 12
+
+Testers who had not written them compared the old tests with the new. Their pages have each verdict: on [the catalog and the beat](runs/checks-and-catalog-at-version-12.md#changed-checks), [shedding](runs/shedding-and-streams-at-version-12.md), [recovery](runs/independent-test-of-early-opens-and-lanes.md) and [snapshots](runs/independent-test-of-manifests.md). Those not named here were as strict.
+
+- **Were weaker, and are restored:** `RequestSchedulerTest`'s starved server, for which the scheduler was mended; `LoopConnectionsTest`'s assertions, as `ConfirmationThreadTest`; and `MaskedWaits`, but for the excuse above.
+- **Weaker, and not restored:** `Canaries`, since a false refusal of one fails no drill, and it should come again only after `OVERLOADED`. The tests of the command line and the gateway, which wait 100 s and not 70. `SimulatedCluster.settle`, which does not see files that only manifests name.
+- **Looser, with the design:** `OverloadTest` allows a refusal 750 ms in its first four seconds and 200 ms later, where a client's guess took none. `FanInTest` allows the same calls for each beat, and so three times as many a second. `WideRunTest` counts patient writes. The months' census would see a leak of method handles only by its bytes.
+- **Another workload:** `--data-mb 100` now leaves three files in a shard of `twentieth`, and not seven.
+- **From version 11, now read and as strict:** `1cfbe20b`'s `FenceFaultsTest`, `RealThreadsTest`'s loop, `SalvagedCellsTest`, `DrillSubcommandTest`, `StoreCommandsTest`'s exports, and the excuses of `NamedFileWatch` and `LoggedBugs`. Two expected failures of `LostLogTest` now assert a stated bound, which is no fix.
+- **Not read by anybody else:** the narrowed excuse of `MaskedWaits`, the new checksums, the cases that went with versions below 10 or with Google's adapter, and the fuzzers' seeds.
+
+## Eased at version 12, and read again at version 13
+
+- **Restored: `Canaries`.** One comes again only after `OVERLOADED`, or as a write after `STORAGE_FULL` while the drill has filled the disks. Any other failure is "a shard did not come back" again, which `LoadTest` shows. `rack-loss` now gives `refused_requests`, before the fault and after it.
+- **Restored: 70 s** for the Java clients in the tests of the command line and the gateway, and in `FleetCluster` and `StrainedStore`. Commands and gateway processes that those tests start keep the shipped 100 s, since a test of them should run what is shipped. The simulation and the drills hold the same recoveries to 60 s.
+- **Stands: `OverloadTest`'s 750 and 200 ms.** A server must see a request wait before it can refuse it, so no time at all cannot come back. Goodput, the hints and the absence of timeouts are asserted as before, and two thirds of the refusals must still take no time.
+- **Stands, and is pinned: `FanInTest`.** Its claim, that appends do not grow with the clients, is as strict. But its limits were counted in beats, so a shorter beat raised them with no change to the test. They are now capped at those of 10 ms.
+- **Stands: `MaskedWaits`' excuse.** It applies only to a log that had no witness when the silence began, only for the overlap, and at most for one call. Without it the test would demand less than a wait which guards acknowledged writes.
+- **Restored: `SimulatedCluster.settle`** again demands every file that only a snapshot's manifests name.
+- **Replaced: the fleet's judge of an undone drop.** It demanded that the cluster's `stored_bytes` had not fallen, and failed CI once with seed 1394214251. A stand-in reports a file as it closes, and one with six then compacts four into it. So the sum falls whenever over a quarter of the shards have six, which depends on what had been moved; that seed had 21% when it was run again.
+  With `--repair 1s --snapshots 1 --only-rack-loss` it fell from 111.6 to 58.8 GB, and every shard came back with just the files that its close had left. The judge now compares each shard's bounds and files with those, demands the exact `stored_bytes`, and looks the files up in the catalog.
+  It catches the planted `undo-loses-a-file`, which the old one would have passed, since the sum rose from 96.9 to 112.4 GB in that run. The workload is the same.
+
+## With grants
+
+- **The tables of roles in `MutualTlsTest` and `SecureGatewayTest`** now let `read-write` past the port for submissions, cancellations, `GetTime` and the gateway's changes of tables and backups, since an owner makes those. `EveryCallTest` demands that the coordinator refuses each of them, and each kind of operation, on a table that the caller does not own.
+- **`ChaosTrialsTest` runs with `--tls`,** so that it has trials of grants. Its faults, limits and other trials are the same. `StoreDrillsTest` still runs chaos without TLS.
+- **A third of the simulation's seeds have a trial of grants** beside what they had, and so another order of events.
+- **`LimitTrial` names a role for its caller,** `admin`, which limits bind and grants do not. With TLS one without a role may not write.
+
+Read again by a tester who had written none of it:
+
+- **Was weaker, and is restored:** the tables of roles had shown that `read-write` can submit nothing. `EveryCallTest` tried each kind of operation only on another's table, so it would have passed if an owner could drain a server by naming its own. It now demands that refusal for every kind that is not an owner's.
+- **As strict:** the rest of those tables, since each call that moved has a trial on a forbidden table, directly and for a gateway. `LimitTrial`'s role, and the simulation's seeds. `ChaosTrialsTest` is too, but no longer runs its trials without TLS.
+- **Changed by that tester:** `StoredFormatsTest`'s checksum of the procedure log, whose samples had gained change 71.
+
+## With schedules
+
+Read by a tester who had written none of the first three.
+
+- **Another workload, and a little weaker: `FileTrial`.** Half of its backups are now made by a schedule. The restore must still have every write that was acknowledged before the backup began, and a failure with no fault still ends the run. But its upper bound is the writes that were tried until after the restore, where that of a hand-made one is the backup's end. That admits only writes which were really made, and the other half keeps the old bound.
+  It passes over failures of upkeep, even with no fault, so only `BackupScheduleTest` demands that pruning works. It stands.
+- **Stands: `SimulatedCluster.settle`.** It demands all that it did, and the files of each manifest as well.
+- **The fleet's judge of an undone drop** has had [its second reading](#second-readings-at-version-13).
+- **Replaced, and [read since](#the-checks-that-nobody-else-had-read): the fleet's count of orphans.** It was taken once, as the rack fell silent. A stand-in whose close was waiting for its flush still finished it, so that shard moved and needed no heir. The drill then waited 120 s in vain, though the coordinator had recovered both servers in 1.1 s. It now counts what the silent stand-ins hold each time it looks. Every orphan must still have an heir, and no shard may be offline.
+
+## An opening shard's first requests
+
+- **`NewOwnerTest.oneRequestScouts…`** demanded that only the scout is ever sent to a shard that is opening. [The first eight now go together](decisions/after-the-opens.md). It demands that each of those goes once, and only the scout after them.
+- **`rack-loss --losses` flushes the table** after it has moved the shards back. Their handed-over edits were flushed one a second, which took the new log with them and failed the check of its size. That check is the same. Later losses so have one more file a shard, and no orphan with an earlier log.
+
+## Second readings at version 13
+
+A tester who had written none of them compared the old tests with the new.
+
+- **Stricter: the fleet's judge of an undone drop.** The old one was wrong, since a close may compact. The new one keeps the count of shards, and compares bounds and files by the stand-ins' word, not the coordinator's. It needs shards and files to stand still, and they do: the drill has switched off the balancer and flushes by then.
+- **As strict as before they were eased:** `Canaries` and `SimulatedCluster.settle`.
+- **Not listed until now: `NeighboursTest`.** It demanded that `named_after_s` is null, which pinned a field that nothing filled. Since `top` it demands only that the field is there. That is weaker by the letter, but gives up no promise, and a number after 2 s would be a claim about speed.
+  `TopTest` checks what `top` names. No test sees the drill's `TopWatch` give a number.
+- **As strict: the tables of roles.** `EveryCallTest` takes its calls from the services and its operations from the protocol, so a new one cannot be forgotten.
+- **Another workload: `ChaosTrialsTest`.** Snapshots, loads and backups now meet real faults in CI only with TLS.
+- **Looser, with the design: `NewOwnerTest`.** It still pins just what may be sent to an opening shard.
+- **An easier workload: `rack-loss --losses`.** Its check is the same, but later losses no longer have orphans with edits in an earlier log, so their figures say nothing of that case.
+- **Accepted, and weaker for a single run: `LoadTest` in bad weather.** The floor only showed that operations were tried, and a right store missed it by luck. That each one ends, and in time, is still demanded of every run, and the mean is stricter on a slowdown.
+  That the three worst of 560 runs were all of the new build has a chance of one in eight, so it shows no new tail. Those runs were not repeated.
+- `1cfbe20b`'s `FenceFaultsTest` had been [read at version 12](runs/checks-and-catalog-at-version-12.md#changed-checks), and was not read again.
+
+## Operations in bad weather
+
+`LoadTest.aRightStorePassesThroughBadWeatherAndUnknownOutcomes` demanded over 10 completed operations of each of its seven seeds, and seed 19 came to complete 9.
+The first guess was that the client's new wakes had slowed them. They had not: over 280 seeds the mean was 49.4 at `261d578e` and 50.4 at `81ee5088`. The old build's worst run had 17, and the new one's three worst had 5, 9 and 11.
+Traces of the two worst showed only luck. Each lost message costs one of three streams its whole timeout of 5 s, and all three lost one in their first 0.4 s.
+
+The test now demands a mean of over 30, and at least one in each run. Seeds, weather, times and its other demands are the same. Drawing seven of the measured runs:
+
+| operations that get through | the old check fails | the new one fails |
+|---|---|---|
+| as many as today | 2.7% | 0.02% |
+| three quarters | 4% | 5% |
+| half | 15% | 94% |
+| a third | 58% | 100% |
+
+It is weaker in one way: a single run with 1 to 10 now passes. A stream that stops for good is still a violation.
+
+## The checks that nobody else had read
+
+By a reader who wrote none of them, from the old code and the new. Some had had a second reading, and this is their third.
+
+| check | verdict |
+|---|---|
+| The fleet's count of orphans (`f2a4ca78`) | **As strict.** A silent stand-in takes no command, so its count changes only by one that was under way. The second wait, for no offline shard, is the same, and `StoreDrillsTest` still demands exactly 200. Both counts compare sums and not shards; the later check of the map names each one |
+| `FenceFaultsTest` (`1cfbe20b`) | **Stricter on safety, and weaker on time.** The old test demanded a seal from one copy while two might be longer, which was wrong. It also demanded a verdict at once for a log that no disk can read. `BadSectorsTest` allows that 70 s, and must, since a read error may pass |
+| `StoredFormatsTest`, the procedure log | **As strict, and computed.** Its samples are now 43. Without one of them their checksum is `5535849f`, as at version 10. So no older change has another encoding |
+| `StoredFormatsTest`, its other new checksums | **As strict from now on, but no evidence for the past.** One sum covers all samples, so a new one would hide an unmeant change beside the meant one. These were not taken apart. `StoredClusterTest` and the upgrade's way back are what check that |
+| The fuzzers' seeds | **As strict, but for `SORTED_FILE`.** Its seed is now a constant, so its checksum pins no writer. None is left for that format. The other targets lost no seed, and the one for exports gained one |
+| `LoadTest`'s mean | **Weaker for one run, and stays so.** A run may complete 1 to 10 operations. The old floor failed a right store for 2.7% of builds, so it cannot come back without random failures. The checks of answers, writes and endings still hold in every run |
+| `ChaosTrialsTest`, only with TLS | **Weaker, and stays so.** In CI no snapshot, load or backup meets faults of real processes without TLS. A second run would add minutes, and another random seed |
+| `NewOwnerTest` | **Was weaker than it had to be, and is mended.** Any eight writes passed as the first, where the old test named the one. It now names all eight, in order. That eight go and not one is the design |
+| `NeighboursTest` | **Was weaker, and is mended in part.** Any value passed. It must now be null or a positive number. Still no test sees `TopWatch` give a number, which would be a claim about speed |
+| `MaskedWaits`' excuse | **Weaker than a plain 3 s, by at most one call's time.** The code does what is said above. It picks the logs by which processes have restarted, and not by the product's word, so a needless wait for a log with a witness still fails |
+| The cases that went with versions below 10 and with leases (`eb9295fe`) | **Nothing that still exists lost its test.** Some were only renamed, or lost a parameter. Those that went need a lease, or a cluster below 10. This was judged by their names, but for the diff of `ConfirmedReadsTest` |
+| The cases that went with Google's adapter | **Gone, with their promise.** Gateways refuse that adapter, so nothing can be as strict. They were not compared one by one with the tests of our own jar |
+
+## With closing checkpoints and data at rest
+
+A tester who had written none of these read them. [The page of that test](runs/closes-and-fences-at-version-13.md) has what was run.
+
+- **As strict, with the design: `ReadQueueTest`.** It pins the calls to one node at eight, where it pinned two. Each old assertion stands at the new number, and a new case demands that a burst leaves in full calls. No test bounds what eight calls cost a slow node.
+- **Wider, but thinner for handovers: the crash tests' stand-ins** close even epochs by a checkpoint, and odd ones as before. The judge reads such a file from storage, so it sees one that was deleted too soon. Each of their files has one shard, so no crash test shares a file between two closes. [That is where a bug was](bugs/adopted-close-lost-its-checkpoint.md).
+- **Unchanged in the end: a merge whose server dies.** `ad01f961` made `OperationsTest` expect that it completes, which would have eased a fault test to suit new code. `223f8843` took that back and changed the code. The test is again just what it was.
+- **Another workload, and harder for heirs: `--data-mb`** writes seven files for every shard again, and `rack-loss` keeps them by `--uncompacted-files=7`, which no shipped server has. So those runs have fewer compactions than users would. Rows of up to 1,000 bytes make fewer keys for the same bytes, also in `power-loss`. Its figures cannot be compared with earlier ones. No limit or judge has changed.
+- **No check, but it moves the simulation's workload: a handover is capped at a 32nd of `--flush-shard-mb`.** From a heap of 64 MB on the cap is the old 128 KB, so it is the same for users and for the directed tests of handovers. Two thirds of the main seeds get 128 bytes or 1 KB, and so close by checkpoints or flushes where they handed over. No test demands that the seeds reach either way.
+- **As strict, and an easier case: the flush in `rack-loss --losses`,** which is listed above. It comes before the log is built, and the checks of that log's size and of every answer are the same. But it takes away the orphans with an earlier log, so later losses' blackouts do not show a loss just after moves.
+
+## Second readings of the request path's checks
+
+By a tester who wrote none of them.
+
+- **Stricter: `Canaries`.** Only `OVERLOADED`, or `STORAGE_FULL` of a write while the drill has filled the disks, sends one again. A false `OVERLOADED` still fails no drill, and a client now gives that code by itself too. Its time counts in the blackout.
+- **Stricter: 70 s.** No client in the tests of the command line and the gateway, or in a drill, is left with the shipped 100 s.
+- **The same: `FanInTest`.** Its 300 ms have just the 30 beats of the cap, which can only lower a limit.
+- **As strict, for another design: `NewOwnerTest`.** It pins exactly eight: with fewer the scout would repeat among the first eight, and with more another would follow them. It still demands that the scout comes again, and that all are applied 20 ms after the news.
+
+## A stray that is listed unread
+
+`RestlessFleetTest` took every listed copy on a live node for sound. Repair [can now list one before it has read it](bugs/strays-were-read-only-at-repairs-pace.md), and counts it as missing until then. So does the test, which learns that from the commands and fetches, and still demands the exact count.
+Another tester read the change, and found it as strict. As before, its last check skips files with no live copy that was read.
+
+## For a steadier CI
+
+| check | the change |
+|---|---|
+| `WideRunTest` | Each of its twelve seeds is a case of its own, and the sums are checked after the last. Seeds and assertions are the same. The runner's guard against hangs, five minutes of the wall clock, now holds for a seed and not for all twelve, which took 134 s in CI. Every limit of the simulation is on virtual time, and is unchanged |
+| `LogWriterFaultsTest.aWriterIsConfirmedWithoutAnyDiskButOnlyByEveryCopy` | It allows a confirmation if the writer has already gone on to a segment with no copy on the closed node. [That race failed it](runs/ci-reliability.md#the-whole-of-ci). The new `TokenChecksTest` demands every copy's word with no race |
+| `SimulatedRunTest` | Its sixty seeds are in three classes, so that three JVMs share them. Nothing else changed |
+
+## A reading of the last changes
+
+By a tester who wrote none of them, from their diffs since `1a32da057`.
+
+| check | verdict |
+|---|---|
+| `NewOwnerTest` | **Stricter.** It names the eight writes and their order |
+| `NeighboursTest` | **Stricter.** A missing field still fails, and so does now a value that is neither null nor positive |
+| `WideRunTest` | **As strict,** but for the runner's guard against hangs, which each seed now has to itself. A failure of the sums fails the class |
+| `SimulatedRunTest`'s split | **As strict.** The three classes have seeds 0 to 19, 20 to 39 and 40 to 59, with the same assertion |
+| The splits of `RunningTimeTest` and `StoreCommandsTest` | **As strict.** Their lines were compared as sets. No case has gone, and the lines that differ name moved helpers or are wrapped anew |
+| `soDoShardsThatWereClosedWithOneCheckpoint` | **As strict,** as `UndoneClosesTest.theLateShardKeepsEveryWrite`, with both its delays |
+| `PaddedCallTest`, `LateServersTest`, `ScheduledBackupsTest`, `UnlistedCopiesTest` | **Stricter.** Each keeps its old cases and has more |
+| `ShardPlacementTest` | **The same.** Its new argument says that no other server survives, as was assumed before |
+| `RestlessFleetTest` | **As strict on the count.** Its model takes any fourth listed copy for unread until a fetch of it has ended |
+| `scripts/test.sh` | **The same.** Only the installers are tried again, and never a test |
+
+Another tester read `f4cdef73` and `6acb0465`, and did not run them.
+
+| check | verdict |
+|---|---|
+| `LogWriterFaultsTest.aWriterIsConfirmedWithoutAnyDiskButOnlyByEveryCopy` | **Weaker by itself,** since its last assertion says nothing once the writer has moved on. The old one was wrong, and the new one has no race: a writer's `clocks` change before the segment that it asks about |
+| `TokenChecksTest`, with it | **Stricter on the rule.** A bad token is tried in each of three places, after a control with none. A copy that is dead, and the writer's one line that calls `areAllGood`, are covered only when the old case wins its race |

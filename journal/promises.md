@@ -2,7 +2,7 @@
 
 This list was drawn up independently of the code, from the user's brief (**B**), [the design](../docs/internals/design.md) (**D**),
 the README, [deploying.md](../docs/operating/deploying.md), [operations.md](../docs/operating/operations.md), [bigtable.md](../docs/using/bigtable.md) and the command line's description (**C**), and the contracts in `protocol` (**P**) and `storage` (**S**).
-[The independent checks](runs/README.md#independent-checks-of-the-promises) each go by the list as it stood then, such as [that of `0c425d1a`](runs/promises-at-0c425d1a.md).
+[The independent checks](runs/README.md#independent-checks-of-the-promises) each go by the list as it stood then, such as [that of `0c425d1a`](runs/promises-at-0c425d1a.md). The latest are [at version 13](runs/promises-at-version-13.md) and [at the close](runs/promises-at-the-close.md).
 Where a promise is still broken, the [known issues](../docs/known-issues.md) say so.
 
 Users have [the guarantees](../docs/using/guarantees.md) and [the manual's fault model](../docs/using/fault-model.md), which wins where it differs from the section below.
@@ -12,13 +12,13 @@ Users have [the guarantees](../docs/using/guarantees.md) and [the manual's fault
 Every promise holds through any number of crashes, pauses, partitions and power cuts of any nodes, through messages
 that are lost, late, reordered or [doubled](runs/independent-hunt-answers.md#four-more-found-by-reading-and-closed-later), through slow or full disks, and through wall clocks that jump. Among one file's copies, one disk
 between repairs may be lost, old or corrupt. A disk that loses what it had synced counts as old. [Past that](../docs/using/fault-model.md#what-no-system-could-do), Refloat must stop with a clear error where the loss can be
-seen. No read is stale even if a server's clocks stand still, [whatever `--lease-ms` says](bugs/lease-outlasts-a-suspension.md).
+seen. No read is stale [even if a server's clocks stand still](bugs/lease-outlasts-a-suspension.md).
 A cell that any answer has left out as expired [never comes back](decisions/horizons.md), whatever any clock does.
 No wall clock can make a cell that a server stamped expire early: its age is the [time for which the cluster has run](decisions/cluster-time.md).
 Nor can one machine's monotonic clock that [stands still, leaps or runs fast](decisions/anchored-clocks.md). That promise takes a second machine with a server, a coordinator or a file node.
-These open bugs remain: [a fast clock is believed if it is the only one](bugs/very-fast-clock-is-believed.md), and a server that is stopped together with every clock that it can ask [can give timestamps that are behind](bugs/woken-machine-stamps-in-the-past.md).
+These limits remain, and [the manual states them](../docs/using/fault-model.md#what-no-system-could-do): [a fast clock is believed if it is the only one](bugs/very-fast-clock-is-believed.md), and a server that is stopped together with every clock that it can ask [can give timestamps that are behind](bugs/woken-machine-stamps-in-the-past.md).
 For that, a server refuses tables with a limit on age while no coordinator, no other server and no file node [confirms its time](bugs/last-server-refuses-tables-with-an-age.md), an open bug on HDFS. After a pause it then refuses writes to any table. While neither a coordinator nor the catalog can record the time, tables with a limit on age [are still served](bugs/no-record-of-the-time-stopped-tables.md).
-Timestamps are true only while most machines are up and their wall clocks are [not wrong alike](bugs/timestamps-without-right-clocks.md), for over a minute or when every node starts afresh. That is an open bug.
+Timestamps are true only while most machines are up and their wall clocks are [not wrong alike](bugs/timestamps-without-right-clocks.md), for over a minute or when every node starts afresh. The manual states that too.
 On HDFS no write is lost if the NameNode [lets no lease expire](../docs/operating/hdfs.md), which each process checks when it starts. A log whose lease did expire is refused with an error.
 
 A client whose address has the cluster's id, as printed addresses do, uses no other cluster (`StrangersTest`). With plain addresses it [cannot tell](bugs/coordinator-on-the-wrong-storage.md#why-plain-addresses-cannot-tell) its own from another that alone answers at them, and nor can a machine at its first start.
@@ -38,12 +38,14 @@ A partition may be partial or one-way, and may last. Two that cannot reach each 
 [a third node relays](decisions/relay.md) between them. These further limits on time remain, none of which the brief
 allows for. **No drill excuses an outage for any of them.**
 - A cluster that is given more work than it can do, for over a minute, cannot answer every request in time. It refuses the excess at once, with a hint.
-- **Chaos fails on this today.** With all sixteen nodes and the load on two cores, a cluster that has lost all power mostly needs 35 to 55 s to start and work off its backlog, and
-  [sometimes over 60 s](bugs/chaos-on-two-cores-has-no-slack.md), which is an open bug. With `--eager-balancer` it [failed too](decisions/starved-restart.md#the-long-runs), in long runs before `0c425d1a` that have not been repeated.
+- With all sixteen nodes and the load on two cores, a cluster that has lost all power mostly needs 35 to 55 s to start and work off its backlog, and
+  [sometimes over 60 s](bugs/chaos-on-two-cores-has-no-slack.md), which is an open bug on up to four cores. With `--eager-balancer` it [failed too](decisions/starved-restart.md#the-long-runs), in long runs before `0c425d1a` that have not been repeated.
 - When every server and the active coordinator have started afresh, no shard opens for 3 s. If most machines do not agree on the time, none opens for 10 s.
 - Servers that are left take [no more shards than their heaps hold](bugs/survivors-cannot-hold-every-shard.md), which is 16,384 on the least heap. The rest wait for another server.
 - If *every* heir creeps, each keeps its orphans for as long as it makes progress. No cure is possible: [there is nobody quicker](bugs/creeping-heirs-kept-their-shards.md) to give them to.
-- These open bugs also **break** the 60 s: a catalog that is starved of processors ([K25](bugs/starved-catalog-commits-nothing.md)) or of disk ([K23](bugs/greedy-program-uses-up-the-catalogs-ballast.md)); and on HDFS, a very slow disk that cannot be avoided ([E40](bugs/hdfs-stops-on-a-needed-disk-that-is-very-slow.md)).
+- [Further open bugs](../docs/known-issues.md#shards-offline-for-over-60-s-or-until-somebody-acts) **break** the 60 s. Among them are a catalog that is starved of [processors](bugs/starved-catalog-commits-nothing.md) or of disk ([K23](bugs/greedy-program-uses-up-the-catalogs-ballast.md)), two file nodes that stay down after a power cut (ST4), round trips of over a second (N26), and on HDFS a very slow disk that cannot be avoided ([E40](bugs/hdfs-stops-on-a-needed-disk-that-is-very-slow.md)).
+
+A caller that is held to a rate may wait for longer than 60 s while its shards serve everybody else. That is its limit at work, and no outage.
 
 ### Past the fault model
 
@@ -106,7 +108,9 @@ merges and moves in between, while wall clocks jump. The wide run also draws up 
 | `LATEST_WRITE` | A version is there until it is deleted, replaced or hidden by a limit, whatever one machine's clock says. A put after a delete, or after a limit was raised, is not hidden by either (D) | a version missing that is over 5 s from expiring, and among as many as its family keeps; a condition that did not see the newest. **Limited** by [C48](bugs/very-fast-clock-is-believed.md), and for a cell that a client stamped by [C1](bugs/timestamps-without-right-clocks.md) |
 | `GONE_FOR_GOOD` | A put with the same timestamp replaces that version. What a limit has once hidden never comes back, so no read depends on when a flush or compaction ran. While an alteration is in progress, either limit may apply (D) | a version that was deleted or replaced, that expired over 5 s ago (but see below), that a former limit must have hidden, or that an earlier read found gone. The 5 s are **limited** by [C1](bugs/timestamps-without-right-clocks.md) |
 | `TRUE_TIME` | A timestamp that a server picks is near the true time, and never goes back in its row (D, P) | one that is over 5 s off (but see below), or below that of an earlier change. **Limited** by [C1](bugs/timestamps-without-right-clocks.md), [C44](bugs/woken-machine-stamps-in-the-past.md) and [C48](bugs/very-fast-clock-is-believed.md) |
+| `LIMITS` | A tenant's limit holds once every server has shown it, and what it refuses has no effect | a paused caller or a full table served; a flood let through with no fault; a refused increment counted |
 | `SELECTED_CELLS` | A read gives what was selected, in order (P) | a column, a version or a timestamp that was not asked for; cells out of order |
+| `GRANTS` | Once the servers have a grant or its withdrawal, a caller is served just what it allows (P) | a request that is served without one or refused with one; a row whose write was refused with no effect |
 | `ATOMIC_ROW` | A get or a scan gives a row of any width as of one instant (P) | a get, sent during a write, that is neither the row before it nor the row after it |
 | `COMPLETE_SCAN` | A scan in pieces skips nothing that was not touched meanwhile (P) | a missing row, or (as `LATEST_WRITE`) a missing family |
 | `VALID_REQUEST` | A row is readable whatever tombstones it has (P) | `ROW_TOO_LARGE`; `INVALID`, unless a family that the request names may have been dropped just then |
@@ -115,12 +119,34 @@ Time for which the whole cluster was off [does not count towards a cell's age](d
 If a family with no limit took timestamps from a client whose clock was over 10 s behind, a later limit [goes by that clock](bugs/timestamps-without-right-clocks.md#a-limit-that-comes-after-the-cell-c4) in that shard, until the limit has passed since the last such put.
 The model (`TimeOff`) counts such an outage from the last answer before it to the first after it, and allows one more minute for the recovery. If no majority of right clocks is up after it, timestamps may be behind by its length until 5 s after there is one. Nothing may go early or come back.
 
+## Tenants, schedules, HBase's API and overload
+
+These come from [tenants.md](../docs/operating/tenants.md), [security.md](../docs/operating/security.md#grants), [monitoring.md](../docs/operating/monitoring.md#finding-who-is-to-blame), [backups.md](../docs/operating/backups.md), [from-hbase.md](../docs/using/from-hbase.md) and [java-client.md](../docs/using/java-client.md#overload), at cluster version 13.
+*Record* means that [the independent check](runs/promises-at-version-13.md) holds real clients' requests against it while nodes fail.
+
+| promise | broken if | shown by |
+|---|---|---|
+| Hundreds of clients' small asynchronous writes keep every promise above, though a server merges a beat's calls into one | a write that is lost, doubled or torn, or that gets another's answer | record; `MergedCallsTest`, `FanInTest` |
+| A refusal for a pause, a limit, a grant or overload has no effect. If an earlier attempt may have been applied, the failure says so, in every API | a refused write in any read | record; `LIMITS` and `GRANTS` above; HBase's `FailuresTest` |
+| A pause holds within 5 s, binds heirs and servers that start later, and outlasts any restart. It touches no other caller | a request that was sent after it and served; `PAUSED` for a free caller | record; `TenantLimitsTest` |
+| A rate holds for the whole cluster to within a fifth, and a caller within it is never refused. Without a coordinator one that was within it may use it on each server | a flood let through; a refusal below the rate | `TenantLimitsTest`, `RatesOfAFleetTest`. The record has limits, but does not measure them. **Limited** by the open bugs TN6 and TN7 |
+| A table at its limit on space takes only deletes, within about 6 s, and writes resume by themselves. Snapshots, backups and an admin's undo still work, but an owner cannot pass the limit by an undo | a full table served; `STORAGE_FULL` once the limit is gone | `TenantLimitsTest`; record, for the second |
+| Once every server has a grant or its withdrawal, a caller is served just what it allows, also by heirs. An owner manages its own tables and learns no key of another's | a request served without a grant, or denied with one | record, for rows; `EveryCallTest`, `GrantsTest`; `drill chaos --tls` |
+| `top` counts each request once, to its caller and table, and names the heaviest first. A takeover forgets the past | a wrong count; a bystander named | `TopTest`, `UsageServiceTest`. `drill neighbours` gives `named_after_s`, which fails no run |
+| A scheduled backup has whole rows, and every write that was acknowledged before the time that it gives | a restored row that fits no instant of that backup | record; `drill disaster --schedule` |
+| A schedule outlasts takeovers. It deletes no backup before `--keep`, and never a table's last good one, another's, or one that this cluster is restoring | no new backup after the faults; one gone early, or damaged by a prune | record; `BackupScheduleTest` |
+| HBase's programs get the answers of an HBase that has just compacted, or a clear refusal | another answer than HBase's own | `SameAnswersAsHBaseTest`; [real programs](runs/hbase-programs.md) |
+| Through HBase's API every write is applied once, in tables, batches and mutators, and rows are linearizable together with the Java client's requests | a doubled increment or append; two checks that both pass | record; HBase's `FaultsTest` |
+| An overloaded server sheds only the caller and table whose queue grows, and says when to try again. What has waited for a recovery is never shed, and what may have been applied is always sent again | a shed write in any read; a bystander's brownout | record, for the effects; `SheddingTest`, `drill overload`, `drill neighbours` |
+| A batch's changes to one row take effect in order, even if the caller gives up on one. Each is sent only once the one before has succeeded | a later change answered, and the one before it missing or later | record, in `rows-impatient` |
+| A server that is far slower than its peers loses its shards (a target) | a lasting brownout | `drill limp`, `SlowServersTest` |
+
 ## Promises that other evidence must show
 
 | promise | shown by |
 |---|---|
 | A fenced log holds every acknowledged entry, is the same to all readers, and is never acknowledged again. Files appear whole. A generation has one winner (S) | the storage contract tests; `drill storage`; `drill simulation --file-service` |
-| A restarted coordinator replays millions of entries within 30 s (B) | `drill coordinator-restart`, `SnapshotsTest`. Snapshots [bound the log](bugs/replay-of-ten-million-entries-is-too-slow.md). With `--no-snapshots`, ten million entries need three processors and the optimising compiler |
+| A restarted coordinator replays millions of entries within 30 s (B) | `drill coordinator-restart`, `SnapshotsTest`. Snapshots [bound the log](bugs/replay-of-ten-million-entries-is-too-slow.md). With `--no-snapshots`, ten million entries need three processors and the optimising compiler, which is the open bug K19 |
 | Every change of state is in the procedure log before it takes effect, and a deposed coordinator sends and answers nothing (B, D) | `TakeoverTest`; `drill simulation` |
 | A restarted coordinator goes on where the last one stopped, with its locks (B, D). A damaged or missing log stops it, and is never taken for an empty one (D) | `LockingTest`, `SnapshotsTest`; `drill simulation` |
 | One stuck procedure does not starve 10,000 others (B) | `drill stuck-lock` |
@@ -135,9 +161,12 @@ The model (`TimeOff`) counts such an outage from the last answer before it to th
 | A shard that kills its heirs, while they open it or afterwards, soon kills only servers that have no other shards, and is shown to the operator. Innocent suspects are back within seconds (D) | `QuarantineTest`. With few servers and nothing to restart them, it is **broken** by the open bug [K27](bugs/deadly-shard-uses-up-servers.md) |
 | A rack that returns has 90% of its share of shards within five minutes. Nothing is moved, split or merged unasked during a recovery or when switched off, and a cold start places evenly (C, D) | `BalancerTest`, `PlannersTest`; `drill fleet`, `drill lifetime`. The simulation and chaos run with all three on, and `OperationCheck` takes the cluster's own operations from its list |
 | A large or hot shard is split, one row never, and a table is not merged below its first size (C, D) | `AutomaticSplitsTest`, `PlannersTest` |
+| A rack can be retired or replaced while the cluster serves, with no restart of the others (C) | `DrainTest`, `RetirementTest` and `LearnedCoordinatorTest`, for its steps. **Broken** for one or two racks by the open bug RD45 |
 | A drained server gets no shards while there is another. A drain that rolls back gives each shard one try at going back. A restart of every node in turn fails no request (C) | `DrainTest`, `CrashAtEveryRecordTest`; `drill rolling-restart`. The first gives way to the limit of 60 s if every other server is full or keeps failing: [C35](bugs/drained-server-gets-shards-that-others-fail-to-open.md) |
+| A restore, range delete or bulk load that has kept shards closed for 45 s is rolled back (C) | `HeldUpOperationsTest` |
+| Two releases share a cluster, rack by rack and back until it is finalized, and no request fails. Every release reads the data and backups of every version since 3 (C) | `drill rolling-restart --new-build`, `UpgradeTest`, `StoredClusterTest` |
 | A burst of operations keeps few shards offline, makes no write wait over 1 s, and gets nobody evicted (D) | `AdmissionTest`; `drill split-burst` |
-| Small writes from many clients wait at most one beat, of 30 ms as shipped. One client, or a large call, does not wait (C, P) | `BeatTest`, `ServerBatcherTest`, `FanInTest` |
+| Small writes that no caller is blocked on wait in a server for at most one beat, of 10 ms as shipped. A blocked caller, a read or a large call does not wait (C, P) | `BeatTest`, `BeatPortTest`, `FanInTest` |
 | A client that takes in only the changes among file nodes has the catalog's own list (P) | `NodeTableTest`, `SilentNodesTest` |
 | A client's request of over 24 MB or two million parts is refused before it is parsed (P) | `RequestScreenTest` |
 | With TLS, no port answers a caller without a valid certificate of the cluster's authority, and each role may do only what [operations.md](../docs/operating/security.md) lists. Without it a node listens beyond loopback only if given `--insecure` (C) | `SecureClusterTest`, `MutualTlsTest`, `CertificateExpiryTest`, `NodeOptionsTest`; any drill with `--tls` |
@@ -149,7 +178,7 @@ The model (`TimeOff`) counts such an outage from the last answer before it to th
 | A drill on several machines checks their histories together, and all stop if one fails or dies (C) | `TeamLoadTest`, `OutsideFaultTest` |
 | After any faults within the model, every node comes back and every file regains its copies, with no human (D, C). None exits on a full disk | `drill chaos` after each storm; `drill storage`; `drill simulation --file-service`. **Broken** by the open bugs [F3](bugs/log-on-two-copies-needs-both.md) and [F51](bugs/empty-file-node-finds-no-relay.md) |
 | A pause of 1.5 s of one server or the coordinator, a pause of everything, a lossy link, full collections and heavy load evict nobody. A rack that stalls fails no request, gets no other server evicted, and heals by itself (a target, beyond B) | `drill false-alarms` |
-| No single fault of one role or one rack, held in place, makes a request wait over 10 s or gets a healthy server evicted (a target, beyond B) | `drill failover`, in [the benchmarks](../docs/benchmarks.md#other-faults). A flood can **break** it, which is the open bug [K26](bugs/floods-evict-a-healthy-server.md). So can [a wrong MTU](bugs/link-that-loses-large-packets.md), which takes some 15 s to detect, and on HDFS [E26](bugs/hdfs-cut-links-undo-each-other.md) |
+| No single fault of one role or one rack, held in place, makes a request wait over 10 s or gets a healthy server evicted (a target, beyond B) | `drill failover`, in [the benchmarks](runs/earlier-benchmarks.md#other-faults). A flood can **break** it, which is the open bug [K26](bugs/floods-evict-a-healthy-server.md). So can [a wrong MTU](bugs/link-that-loses-large-packets.md), which takes some 15 s to detect, a busy machine (FO1), and on HDFS [E26](bugs/hdfs-cut-links-undo-each-other.md) |
 | A coordinator that is cut off from the catalog, or from every server, or that hardly runs, gives way to one that is not so (B's 60 s) | `TakeoverTest`, `FailureDetectionTest`, `SlowCoordinatorTest`, `SlowLinkTest`; `drill simulation` |
 | A server that is cut off from the catalog or the file nodes is evicted, and given no shards until it can serve them (D) | `LostCatalogTest`, `LifeCycleTest`; `drill simulation`, `drill chaos` |
 | A catalog leader that callers cannot reach, or whose disk alone is slow, stops no recovery (B's 60 s) | `CatalogGroupTest`, `DiskWatchTest`; `drill chaos` |
@@ -164,7 +193,7 @@ The model (`TimeOff`) counts such an outage from the last answer before it to th
 | Recovery never waits for an operator's procedure (D) | `drill stuck-lock` |
 | No state needs a repair tool: no shard is offline and no server is dead with nobody working on it ([hazards](../docs/internals/hazards.md)) | `Invariants`, which `drill simulation` checks as it goes |
 | A backlog of reads on cold shards is worked off, in bounded memory (B's 60 s, D) | `ReadBacklogTest`, `ReadScopeTest`, `SlowStorageTest`; `drill chaos` |
-| Reads and writes go on while there is no coordinator, and an idle shard does not pin the log (C, D) | `LifeCycleTest`, `UpkeepTest`, `NoCoordinatorTest`. **Broken** by the open bugs [S13](bugs/last-server-refuses-tables-with-an-age.md). Tables with a limit on age then [need the catalog](bugs/expired-cells-shown-while-time-is-unrecorded.md) |
+| Reads and writes go on while there is no coordinator, and an idle shard does not pin the log (C, D) | `LifeCycleTest`, `UpkeepTest`, `NoCoordinatorTest`. **Broken** on HDFS by the open bug [S13](bugs/last-server-refuses-tables-with-an-age.md). Tables with a limit on age then [need the catalog](bugs/expired-cells-shown-while-time-is-unrecorded.md) |
 | A request that is refused during a move is tried again, and what was in flight to a dead owner goes to its heir at once (B, D) | the client's `WriteTest`, `NewOwnerTest` |
 | The copies on a disk that dies or hangs under a running node are made again elsewhere. A full or slow disk is not taken for dead (D) | `DeadDiskTest`; `drill simulation --file-service`, `drill chaos` |
 | Repair takes files with one copy first, and its wait outlasts the catalog's leader (D) | `RepairOrderTest` |
@@ -175,12 +204,12 @@ The model (`TimeOff`) counts such an outage from the last answer before it to th
 | A file or log has three copies, over as many racks as are alive, and never under two. With three racks or more, nothing is acknowledged from one. A follower of a log sees only what was acknowledged (D, S) | `LogWriterFaultsTest`, `RepairTest`, `LastRackTest`; `drill storage`. A cluster of two racks does acknowledge from one, [as it must](../docs/using/fault-model.md#what-no-system-could-do) |
 | Calls that share a stream each get their own answer, none is delivered twice, and one that is said to have reached nobody did not (P) | `CallStreamsTest` |
 | A connection that is silent or rejected is replaced by a new one, or by a tunnel through one peer. Neither a tunnel that fails nor a refusal that other nodes do not meet is taken for a dead process, and a relay reaches only members of its cluster (B's 60 s, D) | `PeerPathsTest`; the `cut-from` and `rejected-by` cases of `drill failover` |
-| The catalog's elections settle on a slow machine, and a leader that is slow alone is replaced (B's 60 s, D) | `ElectionTimeoutTest`; `bench catalog --starve`; `drill failover`. **Broken** by the open bug [K25](bugs/starved-catalog-commits-nothing.md), and behind a firewall by [F14](bugs/good-catalog-leader-is-unseated.md) |
+| The catalog's elections settle on a slow machine, and a leader that is slow alone is replaced (B's 60 s, D) | `ElectionTimeoutTest`; `bench catalog --starve`; `drill failover`. **Broken** if its members are [starved of processors](bugs/starved-catalog-commits-nothing.md), which is part of the open bug T1 |
 | One slow file node is left behind by writers and passed over by readers (D) | `PeerHealthTest`, `LogWriterFaultsTest`; `drill simulation --file-service`; `SlowDiskOfThreeTest` |
 | No answer depends on a limit on time. One that is too short costs only failovers (C) | `drill simulation`, which draws four of the six |
 | No wrong wall clock, at a start or later, makes a cell that a server stamped expire early. A minority of them, or a short jump of all, changes no timestamp either, whoever is heard first. A takeover keeps the cluster's time (D) | `RunningTimeTest`, also with file nodes; `AnchoredClocksTest`, `ClocksOfRequestsTest`, `TimeRuleTest`, `WrongClockTest`, `ClusterClockTest`; `ColdStartRun` and `StoppedClocksRun`, in every plain seed of `drill simulation` |
 | A value of 10 MB is taken by a server with a heap of 256 MB, and a row of up to 256 MB is read as of one instant. What could never fit is refused with a clear error (C, D) | `drill hostile`; `CutRowTest` and `WideRowInstantTest`, with far smaller rows |
-| Through a gateway each attempt keeps the promises above, and [a retry is a new write](../docs/using/bigtable.md#promises-and-what-a-retry-does-to-them). Predicates and appends are atomic across gateways. What is not supported is refused by name, and no request ends a gateway (C) | `drill chaos --gateway`, which passed one run just after [its fix](bugs/full-gateway-drops-answers.md); `drill witness --gateways`; the gateway's `RackLossTest`, `MutationsTest`, `UnsupportedTest` and `HostileCallerTest`. The limits [K18](bugs/abandoned-attempt-lands-after-its-retry.md) and [G12](bugs/retried-put-replaces-a-later-append.md) come of retries, and [G6](bugs/small-changes-to-large-rows-are-refused.md) refuses valid changes |
+| Through a gateway each attempt keeps the promises above, and [a retry is a new write](../docs/using/bigtable.md#promises-and-what-a-retry-does-to-them). Predicates and appends are atomic across gateways. What is not supported is refused by name, and no request ends a gateway (C) | `drill chaos --gateway`, which passed one run just after [its fix](bugs/full-gateway-drops-answers.md); `drill witness --gateways`; the gateway's `RackLossTest`, `MutationsTest`, `UnsupportedTest` and `HostileCallerTest`. The limits [K18](bugs/abandoned-attempt-lands-after-its-retry.md) and [G12](bugs/retried-put-replaces-a-later-append.md) come of retries |
 | HDFS keeps the same contract of storage, and acknowledges nothing that is on fewer than two disks, or in one rack of three (C, S) | `HdfsStorageTest`, `HdfsFaultTest`, `HdfsRestartTest`, `HdfsRacksTest`; `drill storage`, `drill zombie` and `drill power-loss --bad-disk` with `--storage hdfs` |
 | `/ready` answers 200 only while a node can do its work. A bad key or value in a configuration file stops the node (C) | `HttpPortTest`, `SecureClusterTest`, `NodeOptionsTest` |
 | The promises also hold on three and four racks, with suspended servers, disks that are mounted late, large values beside slow readers, queued alterations, reused tokens and interrupted scans (B, C) | `drill chaos` with [`--racks` and `--extras`](decisions/chaos-extras.md) |

@@ -4,7 +4,7 @@
 # Takes the folder with the start-up cache, the class path, and the command's arguments.
 # $add_on_builder may name a program that makes the folder's lib-hdfs, or the like, when that is needed.
 launch() {
-  local folder=$1 class_path=$2 terminal=false buffers=
+  local folder=$1 class_path=$2 terminal=false memory=
   # Keys are printed in UTF-8, and Java reads arguments in the locale's encoding. It falls back to
   # ASCII if any part of the locale is not installed, of which `locale` complains in words.
   [[ $(locale charmap 2>&1) == UTF-8 ]] || export LC_ALL=C.UTF-8
@@ -12,11 +12,13 @@ launch() {
   # Only the commands that run or list the drills load them.
   case ${3:-} in demo | drill | bench | completion | -* | '') class_path+=":$folder/lib/drill/*" ;; esac
   # Such a process is no node. It plays thousands of clients at once, some of them hostile.
-  case ${3:-} in drill | bench) buffers=-XX:MaxDirectMemorySize=4g ;; esac
+  case ${3:-} in drill | bench) memory=-XX:MaxDirectMemorySize=4g ;; esac
+  # Their maps are too many for small pages: see journal/runs/twentieth-profiled.md.
+  case $OSTYPE:${3:-} in linux*:drill) memory+=' -XX:+UseTransparentHugePages' ;; esac
   # shellcheck disable=SC2086 # the options are a list of words
   exec "$JAVA_HOME/bin/java" "@$root/scripts/jvm.options" -XX:AOTCache="$folder/refloat.aot" \
     -Drefloat.addons="$folder" ${add_on_builder:+"-Drefloat.addons.builder=$add_on_builder"} \
-    -Drefloat.terminal=$terminal $buffers ${REFLOAT_JAVA_OPTS:-} -cp "$class_path" io.refloat.cli.Main "${@:3}"
+    -Drefloat.terminal=$terminal $memory ${REFLOAT_JAVA_OPTS:-} -cp "$class_path" io.refloat.cli.Main "${@:3}"
 }
 
 # Takes the folder for the cache, and the class path if that is not all of its lib.

@@ -77,6 +77,12 @@ refloat backup create greetings monday --to s3://backups/release >/dev/null
 refloat backup verify monday --from s3://backups/release >/dev/null
 refloat backup restore monday --from s3://backups/release --as restored >/dev/null
 [[ $(refloat get restored row) == *'grüß dich'* ]] || fail "what was backed up to S3 did not come back"
+refloat backup schedule set site --table restored --every 1h --keep 1d --to s3://backups/release >/dev/null 2>&1
+until [[ $(refloat backup schedule list --json) != *'"starting"'* ]]; do sleep 0.5; done
+refloat backup schedule remove site >/dev/null
+refloat table drop restored --yes >/dev/null 2>&1
+refloat backup schedule restore site --from s3://backups/release >/dev/null
+[[ $(refloat get restored row) == *'grüß dich'* ]] || fail "what a schedule backed up to S3 did not come back"
 refloat cluster down >/dev/null
 tar -xf "${archive%.tar.gz}-gateway.tar" -C "$home" --strip-components 1
 [[ $(refloat cluster up --gateway) == *BIGTABLE_EMULATOR_HOST=* ]] || fail "the gateway does not start"

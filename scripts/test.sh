@@ -117,10 +117,15 @@ run_lanes() {
   return $status
 }
 
+# A registry that fails once says nothing about our code.
+download() { "$1" || { sleep 10 && "$1"; } || { sleep 60 && "$1"; }; }
+
 # The other programs that a suite runs, or with no name that all do.
 install_for() {
-  if [[ ${1:-rest} =~ rest|static ]]; then scripts/install-bigtable-clients && scripts/install-s3-server || return; fi
-  if [[ ${1:-hbase} =~ hbase|static ]]; then scripts/install-hbase; fi
+  if [[ ${1:-rest} =~ rest|static ]]; then
+    download scripts/install-bigtable-clients && download scripts/install-s3-server || return
+  fi
+  if [[ ${1:-hbase} =~ hbase|static ]]; then download scripts/install-hbase; fi
 }
 
 # With a name, only that suite.

@@ -13,15 +13,18 @@ These have the most to teach:
 
 | id | what happened | status |
 |---|---|---|
+|  | [A snapshot of a very large state cost the coordinator its term](large-snapshot-cost-the-coordinator-its-term.md) | fixed, as far as a benchmark shows |
+|  | [Many clients made a slow cluster stand still](clients-searched-themselves-to-a-standstill.md) | two causes are fixed |
+| TN6, TN7 | [A flood that had only stalled was let go](stalled-flood-was-let-go.md) | fixed for stalls |
 | CO8 | [A standby that cannot read the lost log deposes the coordinator that has the state](blind-standby-defeats-the-rescue.md) | fixed for one of the two logs |
 | TS1 | [A rewrite that had no room stopped all merges, and then the shard's writes](rewrite-without-room-stopped-merges.md) | fixed in part |
 | RV4 | [A truncation keeps thousands of busy shards closed](truncation-pauses-busy-shards.md) | fixed in part |
+| BK27 | [A truncate or a restore of a very large table is one record](truncate-is-one-record.md) | open |
 | ST11 | [Deleting rows does not end a full cluster's refusal of writes](full-disks-cannot-be-compacted.md) | open |
 | PC11, N16 | [One slow writer holds up a later limit on age](slow-writer-holds-up-a-later-limit.md) | fixed in part |
 | C31 | [The servers that are left may not hold every shard](survivors-cannot-hold-every-shard.md) | open |
 | C35 | [A drained server gets shards that every other server has failed to open](drained-server-gets-shards-that-others-fail-to-open.md) | fixed in part |
 | N34 | [No sorted file is deleted without a coordinator](no-file-is-deleted-without-a-coordinator.md) | open |
-| N55 | [A short overload leaves a long queue](short-overload-leaves-a-long-queue.md) | open |
 | N26 | [Slow links put off a start or a takeover](slow-links-put-off-a-start.md) | fixed in part |
 | N39, N57 | [On HDFS, files wait for a hung disk, and logs for a slow one](hdfs-waits-for-a-bad-disk.md) | open |
 | N27 | [A long read adds up the outages that it meets](long-read-adds-up-outages.md) | open |
@@ -59,8 +62,7 @@ These have the most to teach:
 | K39 | [A coordinator on the wrong storage misled new clients](coordinator-on-the-wrong-storage.md). [Two nodes could run under one name](two-nodes-under-one-name.md) | fixed in part; the rest is in the fault model |
 | ST10 | [A writer waited for the catalog though it had a spare that needed none](late-claim-stopped-the-writer.md) | fixed in part |
 | CN7 | [A write to a table that had been made again was told that it was dropped](write-to-a-new-table-not-found.md) | fixed in part |
-| TO1 | [The default timeout ends before the slowest recovery](default-timeout-ends-before-the-slowest-recovery.md) | open |
-| PC24 | [Undo snapshots took the whole allowance for handed-over edits](undos-took-the-allowance-for-handovers.md) | fixed for splits, merges and moves; the rest is RV4 |
+| PC24 | [Undo snapshots took the whole allowance for handed-over edits](undos-took-the-allowance-for-handovers.md) | fixed |
 | CO17, CO18, CO16, BP1 | [After a takeover on full disks, a drop made no room](takeover-kept-disks-full.md) | CO17 is open |
 | BK11 | [An outage counted twice in a table that came back](outage-counted-twice.md) | fixed in part |
 | BG1 | [Retries through a gateway starved a busy row's other writers](retries-starved-a-busy-row.md) | fixed in part |
@@ -70,6 +72,7 @@ These have the most to teach:
 | RD1 | [A file that took over an hour to write could never be stored](slow-file-outlived-its-id.md) | fixed in part |
 | RD45 | [A cluster of one or two racks cannot move to as many new ones](two-racks-cannot-give-way.md) | open |
 | SD7 | [A long grace for stragglers outlasts the trouble that called for it](grace-outlasted-the-uneven-disks.md) | open |
+| SD11 | [A fence waited out two faults in a row](fence-waited-out-two-faults.md) | open |
 | SD4, SD5 | [Two seeds of the store's simulation had wrong times](two-seeds-with-wrong-times.md) | fixed in part |
 
 ## Stated in the manual, and not fixed
@@ -99,6 +102,27 @@ These have the most to teach:
 
 | id | what happened | status |
 |---|---|---|
+|  | [Slow servers were refilled between their spells](slow-servers-were-refilled-between-spells.md) | fixed |
+|  | [A paced call waited for longer than its timeout](a-paced-call-outwaited-its-timeout.md) | fixed |
+|  | [Second connections kept the last descriptors](second-connections-kept-the-last-descriptors.md) | fixed |
+|  | [A blocking scan was shed after a stretch with no rows](blocking-scan-was-shed.md) | fixed |
+|  | [HBase's API called a write refused that had been applied](hbase-called-an-applied-write-refused.md) | fixed |
+|  | [An heir trusted its outlines, and waited for them](outlines-were-trusted-and-waited-for.md) | fixed |
+|  | [The coordinator kept the emptied segments of its maps of files](emptied-segments-were-kept.md) | fixed |
+| TN3 | [An undo that was being restored kept disks full](undo-in-use-kept-disks-full.md) | fixed |
+|  | [Slowness followed a shard, and server after server was emptied](slowness-followed-a-shard.md) | fixed |
+| TN2, TN4 | [One broken object failed every later backup](one-broken-object-failed-every-later-backup.md) | fixed |
+|  | [Shedding failed HBase's mutators and scans](hbase-programs-failed-under-shedding.md) | fixed |
+|  | [A client with too little processor time buried its own calls](overloaded-client-buried-its-calls.md) | fixed |
+|  | [A client with a short timeout got patient ones refused](hasty-client-got-patient-ones-refused.md) | fixed |
+| TN1 | [A clone of a shard with thousands of files stopped the coordinator](clone-of-a-crowded-shard-stopped-the-coordinator.md) | fixed |
+|  | [An adopted close had lost its checkpoint](adopted-close-lost-its-checkpoint.md) | fixed |
+| TK1 | [A lost question to a keeper of lengths](a-lost-question-to-a-keeper.md) | fixed |
+|  | [Relays kept a busy server busy](relays-kept-a-busy-server-busy.md) | fixed |
+| TO1 | [The default timeout ends before the slowest recovery](default-timeout-ends-before-the-slowest-recovery.md) | fixed |
+| N55 | [A short overload leaves a long queue](short-overload-leaves-a-long-queue.md) | fixed |
+|  | [Each try at emptying a drained server kept its shards offline for half a minute](emptying-a-drained-server-cost-half-a-minute-each-time.md) | fixed |
+|  | [A quiet table's split waited behind a flood on many other tables](a-quiet-table-waited-behind-a-flood.md) | fixed |
 | TL2 | [A coordinator that resigned on full disks never came back](resignation-drops-the-only-state.md) | fixed |
 | TL1 | [A lost split was not made up for](undone-move-left-its-shard-offline.md) | fixed |
 | TN2, TN3, TN4, TN5 | [A server used a learned coordinator for less than a listed one](learned-coordinators-were-second-class.md) | fixed |
@@ -110,6 +134,7 @@ These have the most to teach:
 | TC2 | [Snapshots did not count their tables' attributes](snapshots-did-not-count-attributes.md) | fixed |
 | TC1 | [Returned values pushed other clients' outcomes out of a shard's memory](returned-values-pushed-out-retries.md) | fixed |
 | HP1 | [A gateway kept the pages that it had refused, and ran out of memory](refused-page-stayed-in-the-gateway.md) | fixed |
+|  | [A few costly filters kept a gateway from running any other call](costly-filters-starved-the-gateway.md) | fixed |
 | GR2, TN1 | [A long batch overloaded its own client](long-batch-overloaded-its-client.md) | fixed |
 | BH4 | [Some of HBase's lists of filters get other answers than in HBase](hbase-filter-lists-differ.md) | gone: the gateway refuses that adapter |
 | CN30 | [`bigtable-hbase` drops an empty bound of a range of columns](hbase-client-drops-one-empty-bound.md) | gone: the gateway refuses that adapter |
@@ -126,9 +151,12 @@ These have the most to teach:
 | CO20 | [A purge frees nothing while its tokens have no room](purge-waits-for-room-for-tokens.md) | fixed |
 | OT16 | [A coordinator resigns with the only copy of the state](resignation-drops-the-only-state.md) | fixed |
 | CO2 | [A load replaced the versions of an earlier one](two-loads-shared-a-millisecond.md) | fixed |
+| SD10 | [A suspension was made up for twice](a-stop-was-made-up-for-twice.md) | fixed |
 | SD8, SD9 | [Three seeds of the store failed at the close](three-seeds-at-the-close.md) | fixed |
 | OP7, BG4 | [What a failed scan had printed was imported as a whole table](failed-scan-looked-whole.md) | fixed |
 | OT7, UN2, UN3 | [The room on three file nodes was overrated by half](room-on-three-nodes-was-overrated.md) | fixed |
+| BK28 to BK30 | [A schedule deleted a backup whose restore was waiting](schedule-deleted-under-a-restore.md) | fixed |
+| BK21 to BK26 | [A schedule deleted, or did not restore, backups that were needed](schedule-deleted-what-was-needed.md) | fixed |
 | BK6, BK7, BK12, PC7 | [A prune, a deletion or a late coordinator destroyed a good backup](prune-destroyed-a-good-backup.md) | fixed |
 | RD25, BD1, BD2, BD3 | [A copy with a bad sector gave a sealer no answer](unreadable-copy-gave-no-answer.md) | fixed |
 | GU8 | [A reader made up losses](a-reader-made-up-losses.md) | fixed |
@@ -149,6 +177,7 @@ These have the most to teach:
 | RV2 | [A long tail was read again for every few shards](long-tail-was-read-again-and-again.md) | fixed |
 | AS10 | [Probes to dead machines crowded out those to live ones](probes-to-the-dead-crowded-out-the-rest.md) | fixed |
 | N25 | [Opens made their reads in turn, and joins got only 3 s](opens-made-their-reads-in-turn.md) | fixed |
+| | [An open that had only just begun counted as the quickest](a-young-open-counted-as-the-quickest.md) | fixed |
 | CO7 | [A server that answered too late for any client was never evicted](server-too-late-for-clients-was-kept.md) | fixed |
 | A1 | [On a secured HDFS no log could be fenced](secured-hdfs-could-not-fence.md) | fixed |
 | A5 | [A pause of the catalog unseated its leader](pause-unseated-the-catalogs-leader.md) | fixed |
@@ -380,6 +409,7 @@ These have the most to teach:
 | OP1, OP2 | [A replaced machine came back under its old name](replaced-machine-came-back.md) | fixed |
 | OP3 | [In some locales the catalog could not find its snapshots](snapshots-named-in-other-digits.md) | fixed |
 | ST1, ST2, N10 | [Copies that the catalog did not list were given up while they were needed](unlisted-copies-were-given-up.md) | fixed |
+| ST2 again | [Shards stayed offline beside good copies that the catalog did not list](strays-were-read-only-at-repairs-pace.md) | fixed |
 | PC4 | [A deadline stood still while no coordinator was active](deadline-stood-still-in-an-outage.md) | fixed |
 | SN4, SN5, RC3 | [A cancelled load was attached, and a snapshot that was kept expired](two-procedures-decided-one-thing.md) | fixed |
 | SN16, N12 | [Every undo was given up for a shortage that passed by itself](undo-gave-way-for-nothing.md) | fixed |
@@ -514,3 +544,8 @@ These have the most to teach:
 | BT1, BT2 | [Marking a slow writer's puts lost some of them](marked-puts-were-lost.md) | fixed |
 | RR1 | [A rolling restart left a server short of its share](rolling-restart-left-a-server-short.md) | fixed |
 | GW20, BG2, BG5 | [The live copy from HBase brought deleted rows back](live-copy-brought-rows-back.md) | fixed |
+|  | [One owner could fill the coordinator](one-owner-could-fill-the-coordinator.md) | fixed |
+|  | [An owner undid its way past its limit on space](owner-undid-its-way-past-its-space.md) | fixed |
+|  | [Two restores counted on the same space](restores-counted-on-the-same-space.md) | fixed |
+|  | [Two commands said that they had changed nothing](commands-denied-their-effect.md) | fixed |
+|  | [Low priority changed nothing beside one other caller](low-priority-changed-nothing.md) | fixed |

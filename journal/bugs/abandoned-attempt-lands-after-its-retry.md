@@ -163,3 +163,23 @@ behind any write that still waited, or in a call to a slow server. In the test, 
 A lane now sweeps them out once they are an eighth of its queue, and one that is in a call fails only when that call has ended. It is still never sent again. Tests: the last two of `AbandonedWriteTest`.
 
 By reading, exactly-once holds: an abandoned write keeps its number, and its effect is `NONE` only if no copy is in doubt. The first test of `AbandonedWriteTest` checks the effects.
+
+## The exact rules
+
+The gateway begins a write, or a change to a table, only after its caller has answered an HTTP/2 ping. Every gRPC library does that by itself, and it costs a round trip. So an attempt that was given up on its way is never begun.
+It goes on pinging, and holds a write back while its caller is silent. A change to a table or backup is rolled back if its call ends unanswered before it commits. It commits only while its gateway lives. A drop or a change of families also waits while its caller is silent, and is rolled back after 5 s of that.
+A change whose commit is already on its way to the log completes although its caller has left, and behind a proxy that answers the pings so can one that is still waiting. After such an error, look at `refloat op list` before you write again. [Undoing a drop](../../docs/using/snapshots.md) brings back every acknowledged write.
+A first attempt can still come late in these cases:
+- It was given up *before* its deadline, as when a connection breaks. It can still reach a server for about half a second, or longer over slow links. One that is queued inside a server can land until that deadline.
+  It does not land after a retry that has the header `bigtable-attempt`, as those of the Java and Node libraries do, unless a proxy answers the pings.
+- It was held up before a proxy that ends HTTP/2, or both before and behind the gateway, and its age is unknown. The deadline then counts from the arrival at the gateway.
+  Java's client tells a write's age if its clock is right, and Node's does not. Have such a proxy set `x-forwarded-for`, `forwarded` or `via`.
+
+A caller's clock may be wrong, but one that is behind makes a write look as if it had been held up on its way. The gateway then answers `UNAVAILABLE` with a routing cookie. The client repeats the write at once, and the cookie proves that the repeat is fresh.
+
+| the write comes | it must be repeated if it seems to have used |
+|---|---|
+| through a proxy that sets one of the headers above | half of its timeout |
+| in any other way | all of its timeout. If it seems over 2 s late, half is enough, and so is such lateness for 3 s on end. A connection whose caller does not repeat the write meets those two rules only once |
+
+A library too old for routing cookies may see that error for 3 s. A client whose retries are off sees it until its clock is corrected, which is [a known issue](../../docs/known-issues.md#others).

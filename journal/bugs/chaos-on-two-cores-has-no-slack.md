@@ -137,6 +137,10 @@ Seed 415526007 at `aa20d2d4`, on three cores of a machine with a load of about 1
 - **A starved coordinator's limit on silence is stretched twice.** After a rack's loss, a new coordinator evicted the silent server after 24 s, which its detector counted as 6.8 s. The limit is tripled, and besides that a tick counts for at most 0.2 s however late it is. We left that, since there was no time to show that a shorter wait evicts no healthy server.
 - Servers went on marking the time in the catalog beside an active coordinator, about once a second each, and single marks took up to 12 s.
 
+## At version 13
+
+Seed 186203552 held every promise, with a longest outage of 54.4 s, where the aim is 30. Both long outages were power cuts, and the lost racks took about 15 s. So it is still the cold start, and not admission.
+
 ## What is left
 
 **There is still no slack.** Only less work in a cold start would give it. `NewOwnerTest.soIsOneOfLargerValues` is expected to fail: with values of 4 KB, more arrives during a slow call than the credit lets be in flight.

@@ -9,7 +9,7 @@ The slow machine's server got every shard, and a table with a limit on age was o
 
 **Cause.** A coordinator gives way when it cannot call *most* of the live servers. The restarted server was still joining, and did not count. Of the other two it could call one, on its own machine, and half was enough.
 
-**Fix.** Half is no longer enough if the coordinator's own log is slow too, and a server that it used to reach is heard but cannot be called (`FailureDetector.suspectsOwnLink`).
+**Fix.** Half is no longer enough if the coordinator's own log is slow too, and a server that it used to reach is heard but cannot be called (`EvictionRules.suspectsOwnLink`).
 Its successor does not count servers that it has never reached, so this does not go back and forth. We ask for the slow log so that a firewall before half of the servers causes no takeover, which would put off their eviction.
 
 **Tests.** `SlowLinkTest.aStandbyTakesOverThoughHalfOfTheLiveServersAreOnThatMachine` runs the real nodes in virtual time. Without the fix each of its cases had a write with no answer for 60 s; with it the longest wait was 26 s.

@@ -16,6 +16,8 @@ HDFS turns nobody away. The old coordinator had a server, so it did not resign, 
 
 A standby takes over at once from a coordinator that answers as a build without versions. It does not for any other mismatch, where the standby itself may be the old one.
 
+That rule was deleted in `eb9295fe9`, with the other code for versions below 10, and the tester's program is broken again. The manual says to see that every old coordinator on HDFS has stopped, and the new coordinator logs which has not.
+
 ## Tests
 
 `ForgottenCoordinatorTest` was seen to fail without the fix.

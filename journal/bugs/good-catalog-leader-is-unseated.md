@@ -22,4 +22,12 @@ To stay while heartbeats arrive from several machines was rejected. A firewall t
 
 ## The test
 
-`CatalogGroupTest.aLeaderThatClientsCanCallStaysThoughItsFollowersCannotCallOut` failed within seconds before the fix, and now watches for 20 s.
+`CatalogGroupTest.aLeaderThatClientsCanCallStaysThoughItsFollowersCannotCallOut` failed within seconds before the fix, and now watches for three minutes.
+
+## It came back on a busy machine
+
+That test failed once under load. By reading, the cause was a race between two waits. A follower said that it reached nobody after eight of its own election timeouts. Its leader gave way after 2 s and four of its own.
+With the shortest timeout that is 2 s against 3 s. But timeouts grow on a busy machine and after a slow election, and from 0.5 s on the leader was first. It then cost one needless election.
+
+A follower now says so after a fixed 2 s, which is the least that any leader waits. `LeaderReachabilityTest` stages this on virtual time. Without the fix it failed at slowdowns of 3 and 5, and passed at 1.
+The output of the failed run was not kept, so we cannot be sure that it had this cause.

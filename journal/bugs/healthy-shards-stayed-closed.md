@@ -9,7 +9,7 @@ Found by: an independent test of snapshots at `67bf8071`, after a review had sus
 **Cause.** A restore, range delete or bulk load opens no shard until all have closed, and nothing but its deadline bounded that wait.
 Its rollback would then have waited for the dead server's shard for ever, with the table's lock.
 
-**Fix.** `ShardWalk.closeInTime` fails the step after 45 s, whatever holds it up. The engine tells a step how long it has run (`Step.elapsed`).
+**Fix.** `ShardWalk.closeInTime`, which is now `ShardPause`, fails the step after 45 s, whatever holds it up. The engine tells a step how long it has run (`Step.elapsed`).
 A step that reopens shards stops waiting for a recovery after 20 s. A watchdog outside the procedure was rejected, since a closed shard does not say who has closed it.
 
 **Test.** `HeldUpOperationsTest.aRestoreLetsAHealthyShardServeWhileAnothersLogCannotBeFenced` failed with "its shard is closed".

@@ -22,4 +22,5 @@ We also found that the 1,024 receipts which a client keeps were over the limit o
 
 **Tests.** Both cases of `WatchSessionsTest`, `RequestScreenTest.heldQuestionsThatAreTinyOnlyOnTheWireAreCountedAndKeepNobodyElseOut` and `asManyReceiptsAsAClientKeepsGetThrough` were seen to fail. The third then had 330 unknown fields, which are now refused outright, so it was given 250 to reach the budget. The shared read and the size of the cache have no test of their own.
 
-**Cost.** Each question is read twice. Reads and writes of rows are not, so a server still counts their unknown fields at only four times their bytes. Nobody has ended one by that.
+**Cost.** Each question is read twice. Reads and writes of rows are not. A server looks at each of their parsed parts instead, and counts unknown fields at any depth at 64 times their bytes. At first it saw only the outermost, as `PaddedCallTest` showed.
+That walk is written by hand, since it runs for every call, and `UnknownBytesTest` holds it against the protocol's descriptors. Its time was not measured.

@@ -15,7 +15,7 @@ A coordinator suspected its own link whenever its log was slow and it could not 
 
 ## The fix
 
-It suspects its link only if a server that it cannot call reports much shorter waits than its own: under a quarter (`FailureDetector.suspectsOwnLink`).
+It suspects its link only if a server that it cannot call reports much shorter waits than its own: under a quarter (`EvictionRules.suspectsOwnLink`).
 
 `SlowCoordinatorTest.butNotIfTheirLogsAreAsSlow` failed without the fix. With it, the tester's script gave an outage of 34 s and no takeover (one run).
 

@@ -40,6 +40,15 @@ We ran it once more, on three cores of a busy machine, and **it still failed**. 
 The longest recovery began after 25 s with no active coordinator, and took 41 s. In it 93 opens were shared out once, and 5 later. In the whole run no other open was taken.
 The cluster had needed 53 s to begin its load, and rehearsals ran beside the faults for up to 216 s. We put the failure down to [starved processors](chaos-on-two-cores-has-no-slack.md), but have not shown that.
 
+## Other seeds, at version 13
+
+At 3 to 9 s a call, 2 of 170 seeds passed 60 s.
+
+- **Seed 27, with 61.1 s.** Opens that ran side by side differed by more than 5 s, so 47 were taken from heirs that were getting on. One that has waited for another takes twice as long, so an open now gets at least twice the quickest's time. That changes nothing where opens take under 5 s.
+  Over seeds 1 to 40 the longest outage fell from a mean of about 40 s to 37 s: 17 seeds gained, by up to 14 s, and four lost, by up to 6 s. Seed 27 takes 48 s.
+- **Seed 40, with 60.03 s, is not cured.** Four servers in a row were killed under four shards, which were then quarantined. They waited for a host to finish its other opens, and then took 16 s themselves. That is a harmless shard mistaken for a deadly one, as in [K27](deadly-shard-uses-up-servers.md).
+  It has no expected failure of its own. Any change of schedule would cure the seed, and even at 4 to 12 s a call none of 16 seeds passed 55 s.
+
 ## Tests
 
 `SlowHeirsTest` runs two of those seeds. `LateServersTest.opensThatAllGetOnSideBySideAreNotBegunAgain` is the plain case. That one and the first of the seeds failed without the fix.

@@ -21,3 +21,11 @@ The test went on failing in the whole gateway suite, four times of four, and pas
 Beside the 28 pages that were paid for, it had 29 that only an open call kept. Their requests had been sent twice, and had ended by the other attempt. The first attempt's call still held the request, and so its answer. Each page of 2 MB takes a whole region of 4 MB, so the heap was full.
 
 A scan's request now forgets its answer once its caller has been told. We did not trace why the requests were sent twice. A shard map that was replaced while they were out would explain it. Gets keep their answers in the same way, and were left alone.
+
+## Why they were sent twice
+
+It was not the map. We logged each request that left the state of being sent, and ran the test alone. Fifty scans had been started over by the watchdog while their calls were out, and none for any other reason.
+The watchdog takes a cleared soft reference for a sign that the heap has been full, and that the network may have dropped an answer. But the JVM also clears it when the heap is only nearly full. A gateway ends at a real shortage, and this one had not. So the client doubled its pages just when it had least room.
+
+Now only an error in one of the client's own turns starts everything over. After the mere sign, a call that is out gets a quarter of the timeout, and at most 5 s, to be heard of.
+A read is still sent twice when its shard moves from a silent server. So every request lets go of its answer once its caller has it, and the special case for scans is gone. `SecondCopiesTest` stages both, and failed for the scan and the get before.

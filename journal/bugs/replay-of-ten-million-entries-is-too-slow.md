@@ -78,6 +78,20 @@ The large young generation was dropped again, since its pauses took 0.6 s each.
 
 The applying thread spends 24% on fetching shards, 30% on replacing them and their indexes, and 18% on the list of garbage. Nothing small is left. What has not been tried is to leave the indexes out of a long replay and build them once at its end, or flat arrays.
 
+## One slot for each shard
+
+A shard now has one object that is its entry in the table of shards, in its table's order of versions and in its server's list (`ShardSlot`). Before, a change met four hash tables.
+`ReplayBenchmark` replays ten million records of about the drill's mix, without the engine's own. These are seconds of processor time on the applying thread, on four cores of a busy machine.
+
+| | first pair | second pair |
+|---|---|---|
+| before | 15.0 | 13.1 |
+| with slots | 13.0, under a profiler | 11.3 |
+| and touching each file before a compaction is applied (dropped) | | 11.8 |
+
+So it gains 14%. Pauses took 6 to 9 s in every run, and an entry still allocates 1,130 bytes. The drill was not run again, and the target of 15 s is surely still missed.
+The collector is now the larger cost, since a file is five objects. One array of bytes for all of a shard's files would be the next step.
+
 ## Test
 
 `SnapshotsTest.whatARestartMustReplayIsBoundedEvenWhileSnapshotsFail` was this bug's expected failure, and passes unchanged.

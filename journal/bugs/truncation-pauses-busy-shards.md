@@ -1,6 +1,6 @@
 # A truncation keeps thousands of busy shards closed
 
-Id: RV4. Status: fixed in part.
+Id: RV4. Status: fixed in part. The tester's program [still sees a read wait 20 s](../runs/old-reproductions-at-version-13.md#those-that-did-not-hold).
 
 Found by: an independent test of recovery at `67bf8071`.
 
@@ -27,6 +27,6 @@ A first limit of 30 s was tried with 12,000 shards on three cores: a read waited
 
 **Cost.** Up to an eighth more memory beside a server's memtables. An undo snapshot keeps the handed-over edits in the coordinator's heap for its day.
 
-**What is left.** A shard with over 128 KB of new edits, or past the server's or coordinator's allowance, still flushes as it closes. Thousands of those still meet the 45 s.
+**The rest.** A shard with over 128 KB of new edits, or past the server's or coordinator's allowance, still flushed as it closed. From version 13 such shards share [a closing checkpoint](../decisions/closing-checkpoints.md).
 
-**Tests.** `HeldUpOperationsTest.aTruncationOfManyBusyShardsPausesThemOnlyBriefly` was the expected failure. `BusyShardsTest` has the other operations, the undo, and the expected failure of what is left. `RangeDeleteTest` retries a write that was handed over.
+**Tests.** `HeldUpOperationsTest.aTruncationOfManyBusyShardsPausesThemOnlyBriefly` was the expected failure. `BusyShardsTest` has the other operations, the undo, and the two cases that were expected to fail until then. `RangeDeleteTest` retries a write that was handed over.

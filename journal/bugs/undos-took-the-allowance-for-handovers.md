@@ -1,6 +1,6 @@
 # Undo snapshots took the whole allowance for handed-over edits
 
-Id: PC24. Status: fixed for splits, merges and moves. The rest is part of [RV4](truncation-pauses-busy-shards.md).
+Id: PC24. Status: fixed, at first for splits, merges and moves, and for the rest with [RV4](truncation-pauses-busy-shards.md).
 
 Found by: reading the fix of RV4, and then shown in the simulation.
 

@@ -132,3 +132,16 @@ But expiry stops with the coordinator, so the promises would have had to be weak
 
 A suspension with no coordinator gave wrong timestamps in 30. Expiry was up to 3.2 s late with no fault at all, and each of four cases copied from `RunningTimeTest` failed in 100 seeds of 100. One server that cannot be fenced stopped new cells from ageing in every table.
 A variant in which servers run on by their own clocks let a cell live for 11% of its limit. In the model of anchors, taking the least clock failed 19 of 64 copied cases, and taking the greatest failed 22.
+
+## The rules in brief
+
+After a start of the whole cluster, the time steps as soon as a majority agrees. Until then cells age by the last recorded time. A server meanwhile takes timestamps from its own wall clock if a writer's clock and most of the machines that answer agree with it, and otherwise from the recorded time.
+After a suspension it also steps at once, if the wall clocks show [a time that some monotonic clock has reached](carried-time.md).
+
+Servers, coordinators and a few file nodes each have an *anchor*, which says that the running time is their monotonic clock plus some offset.
+Four times a second, every server and the active coordinator compare such clocks by one rule, `TimeRule`. Nearly always it gives the latest time on which two machines agree.
+
+If it gives no time for some seconds, the coordinator voids all anchors, and the time goes on from what is known to have passed. The code calls that a *cold start*.
+The coordinator records the running time every second, and servers record it in shared storage while there is no coordinator. With no catalog either, they put it in their logs, where a cold start looks for it. No request waits for any of this.
+
+The last machine that is left of several has only clients to compare its clock with. Whatever time they do not bear out is taken off every age, by a step.

@@ -79,3 +79,17 @@ another began. That failed once more, in a form that a clock going back would ex
 In 150 seeds the cluster made 4,604 moves, 2,034 splits and 93 merges by itself, with no violation. All 29 planted bugs that the store's simulation is to catch were still caught, though `writes-into-the-reserve` took four minutes.
 With that option chaos splits shards at 1 MB, so in a long run its table grows from 24 shards to over a hundred, and its late storms are heavier. It was at first the default, and
 [failed on two cores](starved-restart.md#the-long-runs). Plain chaos has the balancer on with its shipped thresholds, so that its load is what it has always been.
+
+## The exact rules
+
+Balancing, splitting and merging pause during a recovery, until it has brought no shard back for a minute. `op list` shows their operations as by `cluster (balance)` and so on, and `refloat_automatic_operations_total` counts them.
+
+- A server that has just joined waits 30 to 40 s for its first shard. Each time that it dies again within ten minutes, or fails to take a shard, it waits twice as long, up to eight minutes.
+- A shard that you have moved stays there for ten minutes, or until a takeover. To keep a layout of your own for longer, switch balancing off.
+- A move is no pin, even then. A shard leaves its server at once if that dies, or is emptied to try [a quarantined shard](../../docs/operating/alerts.md#refloatshardsquarantined).
+- A split for load needs a key that divides that load, and goes on doing so. One hot row has none, nor do keys that only rise, such as those that begin with the time.
+- A table is never merged to fewer shards than it was created with, and a shard that has never had a file is not merged. A table that is restored, undropped or cloned keeps both rules of the one that it came from.
+
+- **A very hot shard is cut into up to 16 parts at once**, and those are spread, if `balance` and `split` are both on. That is a shard with over 4,000 requests a second (twice `split-shard-rate`), and one and a half times an average server's load. It takes about 20 s.
+
+A drain moves four shards at a time. A drained server takes shards only if every other server is dead, full or unresponsive, or has been failing to open them for 30 s. A drain waits for a table that another operation holds, and up to a minute for a recovery.

@@ -56,3 +56,18 @@ Attaching 24 shards took 0.09 s. All shards between the first row and the last p
 - The planted bugs `loaded-cells-have-no-epoch` and `sweep-ignores-loads` were caught by seeds 1 and 4. A loaded file's range hardly ever covers a whole shard, so no drill would see it erase a dedup table. `LoadedFilesTest` does.
 
 One run of `drill chaos --minutes 2 --zones --extras files`, seed 2008644769, **failed as undecided**. Its 21 nodes had three cores, where creating a table took 34 s. Loads were attached and no promise was broken, but no trial came to its end. It needs a run with more cores.
+
+## Corner cases
+
+| phase | where | the table |
+|---|---|---|
+| Sorting | The client, in temporary files. They take the input's size and 20 bytes a cell, or up to twice that past 4 GB. `REFLOAT_JAVA_OPTS=-Djava.io.tmpdir=FOLDER` moves them | serves |
+| Writing files | Each shard's server, which checks every cell. A file whose server fails is written again | serves, and every operation goes on |
+| Attaching | The operation `attach_files`. It takes its turn with the table's other operations | The shards from the first row to the last are flushed, and then pause as for a [range delete](../../docs/using/snapshots.md#deleting-many-rows) |
+
+A shard that still has files of an earlier load first does the compactions that those have made due, since the pause would cancel them. It begins none after 30 s of that.
+
+Versions are ordered by timestamp, as always. A cell without one is stamped when the load's first file for its shard is begun: above every put that was acknowledged before the load began, and below every put made after it has ended. Its age counts from then. Of two such cells in one column, only the later is kept. If they are in different files, the order of the files in `commit` decides. 
+No put and no other load gets the same timestamp, so neither replaces the other's version. If wrong clocks have left a shard's timestamps over 10 s ahead, it takes such cells from one load at a time, and a second load fails and says so.
+
+All loads together may take an eighth of a coordinator's heap, at 512 bytes for each file and the bytes of its first and last key.

@@ -74,3 +74,13 @@ lone member, having nobody to copy from, refuses to start instead.
   its old address and an empty disk ends the wait.
 - `rejoin.pml` models the votes. The rest of the rule has only the argument above, and `OldDiskTest`.
 - A member that is behind copies the whole log, and the snapshot too unless that log reaches back to its own.
+
+## The rules in brief
+
+Raft assumes that no disk goes back in time, and Refloat does not. So before every start, a member asks the others for their terms and logs. If all answer and most disks are whole, it takes the highest term, with its vote spent.
+If some are silent, it needs enough of the others to overlap every earlier majority, which is both of two or three of four. It has them take a much higher term, so that a silent leader cannot count an acknowledgement that this member has forgotten. It then copies the best log, if that is ahead of its own.
+This is [why a catalog has five members](catalog-five-members.md): three could not bear one that is lost and one that restarts.
+A starting member also [supersedes any earlier process of its name](catalog-one-process-for-a-member.md), unless the others still reach that one at its address.
+
+The election timeout is 250 to 450 ms, and grows up to twelvefold with the delays that members see, or to 12 s if long delays follow each other. If the leader's rack is suspected and it does not answer, its followers stand for election after 50 ms.
+A leader gives way if its disk is stuck, or if most members cannot call it and one of them could be elected. Clients do not poll the catalog, which holds their questions until the answer changes.

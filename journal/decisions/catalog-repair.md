@@ -8,7 +8,7 @@ strike a copy that had since been mended, and two copies that are damaged in dif
 make a whole one. `Fetch` on the same node verifies what is there and downloads only if it must, so a
 wrong suspicion costs one read. A copy moves only if its node is gone, full, or has failed three times.
 
-**No index by node.** Two million files would need six million entries in one, on every member, rebuilt
+**No index by node**, until [there was one by copyset](catalog-by-copyset.md). Two million files would need six million entries in one, on every member, rebuilt
 at every start (reasoned about, not built). Instead the leader looks at a segment when it changes, and
 makes one pass over all of them when a node dies, returns or is given up, 500 names under the lock at a
 time. One pass also serves the inventories of up to 64 nodes. Only segments in trouble are remembered.
@@ -45,3 +45,14 @@ Their copies are verified once they are sealed, and repair seals them if nobody 
 
 **At Tidewell's size.** [The study of copysets](storage-copysets.md) runs this code over 600 modelled nodes and 1.5 million files. A lost rack is 300,000 copies, and deciding on and recording all of them took about a minute of one processor,
 spread over 25 minutes. The catalog's lock is held for 500 names at a time, as before. That study has no Ratis and no inventories.
+
+## The rules in brief
+
+The catalog's leader runs *repair*. It replaces the copies of a node that has been dead for a minute, or whose disk is, beginning with the files that have fewest. A node that has answered no call for 20 s, while most others do, counts as dead too.
+The catalog [keeps its files by copyset](catalog-by-copyset.md), so it knows all that a node's death costs as soon as it knows of the death.
+It compares each node's disk with the catalog after a restart, when a folder of copies has been removed, and every ten minutes. Both keep digests of their copies, and the node lists only those that differ. It mends what that, a read or the background scrubber finds damaged. The same code empties a node that retires, and [evens out the disks](storage-disk-balance.md).
+
+The leader logs the commits, deletions and moves of files [in batches](catalog-batches.md) of up to 512, one at a time, so a fence never waits behind more than one. Members write their snapshots in turn.
+
+A segment's id can be registered only once, and only within about an hour of being drawn. A slow writer of a file moves to a new one in time. A copy is deleted only when its id can never be registered again, or when three others are listed on live nodes, lie in as many racks and zones without it, and one of them has been read whole.
+Until then repair can use it, although it is not listed.

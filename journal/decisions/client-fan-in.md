@@ -1,5 +1,7 @@
 # Twenty clients, and six hundred servers
 
+The beat that this page describes has been [replaced](the-beat.md).
+
 Every figure before this one had one client, whose [pace](client-carrying-the-load.md) did all the batching. At full size twenty
 clients each spread 100,000 writes a second over 600 servers. That is one write for each server every 6 ms, and nobody can batch
 another's. `--clients N` lets a drill show a server that load.

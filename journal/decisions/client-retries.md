@@ -53,3 +53,23 @@ Drop a table, create it again, read: the client said "table was dropped". It had
 learned of the new table, and refused to let a request in doubt pass from one table to its namesake. That is right
 for a write that may have been applied, but a read cannot have been, and a write's refusal may be on its way. Now a
 read goes on, and a write waits for its attempt to be answered.
+
+## The rules for batches and overload
+
+A server that [sheds its excess](../../docs/operating/monitoring.md#overload) says when to try again, and what share of new requests it wants until then. The client refuses the others at once, with `OVERLOADED` and no effect.
+It sends a shed request again only from a budget, which ten answers add one retry to. A write that may have been applied is always sent again, and a request that has waited for a recovery is never shed.
+`writeAll`, `getAll` and blocking scans wait an overload out, within their timeout. So does every request of `table.waitingOutOverload()`, which is for a program that bounds what it has unanswered.
+
+A small write from `writeAsync` or `writeAllAsync` is *patient*. It waits up to 10 ms for [its server's beat](../../docs/operating/configuration.md#gathering-small-writes), which makes it far cheaper.
+In a client that sends thousands a second, it also waits up to 30 ms until eight have gathered for its server, and 1 ms each way for the client's threads.
+Such writes use a second connection to each server, unless the process is near its limit on open files or has just met it.
+
+Reads, blocking methods and handles from `table.awaited()` never wait for either. Nor do the writes of a program that is seen to wait for its futures: one that calls `join` or `get` on them, or sends its next write as soon as it has an answer.
+That is noticed only after some writes, and holds for a second. So use `write` or `awaited()` where each single write must be quick.
+
+`table.writeAll(changes)` takes a batch of any length. It keeps at most a sixteenth of the client's memory in use, and all blocking batches together about half, so other threads' requests go on.
+Each change has its own timeout. Once none has succeeded for a whole timeout, those that were not sent yet fail too, with `TIMED_OUT` and no effect.
+
+The forms that return futures do not pace themselves. A request counts for its size and 512 bytes more, so the default of 256 MB holds about 490,000 small ones. Further ones fail with `OVERLOADED`.
+
+A program that catches `OutOfMemoryError` or `StackOverflowError` can go on using its client. Within a second or two of the heap's having room, the client sends all unanswered reads and writes again, and still applies each write at most once.

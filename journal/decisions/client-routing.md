@@ -16,7 +16,7 @@ And an alarm rang every 5 ms while any request was out, so a quiet client paid f
 | `ServerQueue` | Owns one server's lanes and calls. It reads a mailbox on the thread of that server's connection |
 | `ServerBatcher` | Every rule by which a request waits for others |
 | `OutstandingRequests`, `Watchdog` | List each request until its caller is told, end it at its deadline, and start over after an error |
-| `OverloadGuess` | The client's guess at overload. To remove it, delete its three calls, the fields that are marked as its own, `OverloadDetector` and `PeakThroughput` |
+| `OverloadGuess` | The client's guess at overload. It has [since been deleted](patient-writes-in-the-client.md#overload) |
 
 A request changes threads once, from its caller to the connection's loop, which had to wake for the call anyway. An idle client's router sets no alarm. A quiet one sets one a second, and ticks only while a lane holds something back.
 One monitor is still shared, for the list and the numbers, and is held for a few assignments. A write's number and the lowest number that is unanswered must be taken together, or a shard could be told to forget a write that is about to leave.

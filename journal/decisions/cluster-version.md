@@ -56,3 +56,84 @@ The same drill as a test passed JUnit's limit of five minutes on those cores bef
 **`0c425d1a`.** `scripts/Export.java` and its script moved 1,792 cells, with three versions, keys of every byte and values of up to 1 MB. Families, limits, shard boundaries, timestamps and values all matched after the script had been run twice.
 
 **Version 5 to 6.** `0c90425f` ran the drill with `2a26eba5` as its new build, on seed 1030917806. It had 318,438 acknowledged writes, no failed request and no violation, and recovered 107 shards.
+
+## What an operator sees
+
+From Java, the commands are `admin.upgradeStatus()` and `admin.finalizeUpgrade()`. Finalizing is an operation like a split, and ends when every node that is up has heard. On the way to version 11 the active coordinator hands over once, so that the next can write its log twice.
+
+`refloat status` shows the versions and the commit of nodes of every role, and the console's page *Versions* of all but gateways. The commit is `unknown` for a node that runs from the source tree. Each node has the metrics `refloat_cluster_version` and `refloat_build_cluster_version`.
+
+| | what happens |
+|---|---|
+| a file node or catalog member whose folder records a newer version than its build has | It stops before it writes anything |
+| a coordinator that finds such a version in the procedure log | It stops |
+| any other node whose build lacks the active version | Its calls are turned away. It logs why, keeps trying, and never becomes ready |
+| an older client | It keeps working, after finalizing too |
+| a newer client | It works if its release runs at the active version. A request with a condition, filter or option that the cluster does not know is refused as invalid, and changes nothing |
+
+A stopped older cluster rises to version 10 as soon as most of the catalog's members have started, or on HDFS as soon as a coordinator is active. A new node that is started while the older cluster still runs is turned away, and on HDFS no new coordinator takes over from an old one that runs.
+
+## What versions 11 to 13 added
+
+### Version 11
+
+None of this is stored or sent until the upgrade is finalized.
+
+| feature | stored or sent |
+|---|---|
+| `SNAPSHOT_FORMAT_17` | format 17 of the coordinator's snapshot |
+| `DELETES_BY_TIME` | Tombstones with a value, in edits, runs and sorted files. It lists the ranges of time that they hide (`TimeRanges`). A byte before the end of a summary, if one of those spares older versions. The mutations `delete_times` and `delete_newest` |
+| `MILLISECOND_UNIT` | `Granularity.ANY_MILLIS`. Such a table's cells and horizons count milliseconds, and the picked time in an edit or a footer still microseconds. `in_millis` in changes, selections and loads |
+| `ADDED_VERSIONS` | `adds_versions` in a change |
+| `APPENDS` | The mutations `append` and `read_value`. In edits and checkpoints, the outcomes 2²⁰, too large, and 2²⁰ + 1, which has values |
+| `COLUMN_TESTS` | `ColumnTest` in conditions and selections, and `not_before_tested` |
+| `TWIN_LOG` | `procedures/twin/`. Format 3 of the procedure log's entries, which has after the writer's name a commit mark (entries and generation, 8 bytes each) and a byte for whether it is carried over. Format 3 of the engine's snapshot, which has a byte for its side after the writer's name |
+| `INHERITED_LAYOUT` | `least_shards` in a snapshot's head, and change 173 for a renewed table. A part of a snapshot whose files were all cleared has `files_lost_through_epoch` |
+| `FLUSH_BEFORE_DROP` | goals that a drop sets before its commit. A flush's `purpose`, an append's `frees_room` and the call `CountReferences` are sent at any version, since older builds ignore them, or refuse with no harm |
+| `ORDERS_NAME_SILENT_NODES` | procedure 42: an order to give data up, with the silent file nodes and whether its servers are off |
+| `SEGMENTS_DATE_THEIR_WRITER` | `Segment.known_nodes`, and `NodeInfo.alive_since` in the catalog's snapshot. `logs_given_up`, `alive_since` and `lost_buckets` are sent at any version, since older builds ignore them |
+| `RETIREMENT_KEEPS_NAMED_ZONES` | nothing, but members refuse more retirements as they apply the command |
+
+### Version 12
+
+Likewise only after finalizing.
+
+| feature | stored or sent |
+|---|---|
+| `LANES` | nothing is stored. Logs' appends and confirmations go by the connections of `lane.proto` |
+| `SCAN_ORIGINS` | `origin` in a scan's request |
+| `EXAMINATIONS` | the calls of `examination.proto` |
+| `PICKED_TIME` | the mutation `read_picked_time` |
+| `BATCHES_OF_FILES` | `Command.file_batch` in the catalog's log, and the call `Catalog/ChangeFiles` |
+| `FILES_IN_MANIFEST` | opens that leave out the locators of files |
+| `RELAYED_WAVES` | Sent only. `Waves.Pass` carries a coordinator's calls to many servers of a rack, and a `PackedOpen` names an orphan's files without their locators |
+| `SNAPSHOT_MANIFESTS` | `snapshots/`. `stored`, `wanted` and `loaded` in a change of a snapshot, and change 174, which forgets a manifest. Format 18 of the coordinator's snapshot: a `StoredSnapshotRest` after each snapshot, and at the end the pinned files and the discarded manifests |
+| `DIGESTS_IN_BACKUPS` | `digest` of each file in a backup's manifest. Servers send it at any version, since older builds ignore it |
+
+### Version 13
+
+| feature | stored or sent |
+|---|---|
+| `USAGE_REPORTS` | Sent only: `Usage.Report` |
+| `CLOSING_CHECKPOINTS` | `Close.may_checkpoint`, `ClosingCheckpoint` and change 71. `ahead/ID/1`, where the id has bit 62 set, and stands in the state for a dead incarnation |
+| `BACKUP_SCHEDULES` | Change 192 and procedure 61, each a `StoredScheduleChange`. The schedules follow the rules in format 19. `clock_millis` in a backup's header |
+| `PAGED_BACKUPS` | `pages` in a backup's manifest, `base` in its header, and `is_page` in an import |
+| `TABLES_IN_SLICES` | Change 175, and `first_parts` and `clone_extended` in change 170 |
+| `TENANT_RULES` | Change 130, which has `TenantRules` whole, and procedure 33. Format 19 of the coordinator's snapshot, which has them. `table` in a restore's progress. `rates` in reports of usage and their receipts |
+
+### Older formats that are still read
+
+Sorted files of formats 1 and 2 have no summary or bounds. At version 10 the procedure log's entries and the engine's snapshot have format 2. The cluster's state has formats 16 to 18 at versions 10 to 12, and formats 8 to 15 are read too, as is every tag that was ever written. The folder `cold-starts/` is only swept, and on HDFS `format-4` is the mark of version 3.
+
+A server's joining and a shard's assignment each have a number that was the length of a read lease. It is written as 0, and skipped.
+
+When `ClusterVersion.OLDEST_RUNNING` is raised, the features up to it lose their gates and their old writers. A constant stays only if the replay of an old log asks for it.
+
+| place | rises |
+|---|---|
+| the procedure log, which is the authority | by finalizing. A coordinator that becomes active below the oldest running version raises it to that first |
+| the catalog's counter `cluster-version`, which counts from 5 | after the log. A leader that finds it below the oldest running version raises it to that before it serves |
+| each file node's and catalog member's file `format` | after the counter |
+| on HDFS, the mark `cluster/format-5` | never. Coordinators tell their servers. `format-4` is the mark of version 3 |
+
+A new catalog and a new procedure log both begin at the newest version.

@@ -28,4 +28,12 @@ Now each sealer of that workload has the writer ask as soon as its fence has ret
 |---|---|
 | `confirm-by-a-round-under-way` | `drill simulation`, seed 28 |
 | `confirm-ignores-the-seal` | `drill simulation --file-service`, seed 5, by the new check |
-| Only one or two copies are asked | **Not caught** in three minutes of that simulation, so not kept as a patch. A seal revokes every token that it can reach, and the bug shows only if it misses all that are asked. `LogWriterFaultsTest.aWriterIsConfirmedWithoutAnyDiskButOnlyByEveryCopy` is its test |
+| Only one or two copies are asked | **Not caught** in three minutes of that simulation, so not kept as a patch. A seal revokes every token that it can reach, and the bug shows only if it misses all that are asked. `TokenChecksTest` is its test |
+
+## What a request pays for clocks
+
+Before a server answers a read, it has storage confirm that it has not been replaced. That costs a round trip to three file nodes, or on HDFS a sync, and trusts no clock.
+
+A request to a table with a limit on age, and any write that leaves a timestamp to the server, also needs [a second machine's clock](../../docs/internals/time.md#a-second-clock-for-each-request). The same file nodes show theirs, which costs a write one more round trip.
+On HDFS the server asks two other servers instead. `refloat_time_confirmation_waits_total` counts those waits, and `refloat_time_confirmation_seconds` times them.
+If no machine of another rack answers, as in a cluster of one rack, the server then asks every machine. That is slower, by 100 ms while two of them are silent, and `refloat_time_all_machines_waits_total` counts it.

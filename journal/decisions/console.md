@@ -95,3 +95,20 @@ The policy lets the page connect to any address, because it must be able to try 
 
 Catalog members appear by address and in no rack, because the catalog does not know their racks. Tables show no load, and shards cannot be sorted by it. Gateways do not appear, because they do not register anywhere.
 None of the coordinator's procedures has children yet, so trees have been drawn only from made-up answers.
+
+## What it shows
+
+Every coordinator serves a web console at `/` on its HTTP port, which is 1000 above its own. `refloat status` prints the address. Any coordinator will do:
+a standby shows what the active one says, and names it. If the one that serves your page is lost, the page moves to another by itself, and while it has no
+news it turns grey and says how old it is.
+
+| page | shows |
+|---|---|
+| Overview | one sentence on the cluster's health; what is down, coming back and blocked; shards offline over the last day; every rack, with its servers' load |
+| Top | [the heaviest callers, tables and rows](../../docs/operating/monitoring.md#finding-who-is-to-blame), with their latency |
+| Recoveries | the last 256, each as a timeline: detection, the fence, and the replay until its last shard served |
+| Snapshots | each with its size and age, and buttons to take, clone and restore one |
+| Operations | live and ended operations as trees, with search; for each its steps, the chain of lock holders that it waits for, and a button to cancel it |
+| Tables, Shards | sizes and load, with the busiest or largest first if you like; shards by table, row key, server, or only those that are offline |
+
+For a local cluster the browser's certificate comes from `tls/admin` in the cluster's folder. A cancelled operation keeps the certificate's name as its reason, and the coordinator logs it.

@@ -51,3 +51,10 @@ On a still slower machine it gave 0.90, 0.75 and 0.84 s, and the splits took 150
 - In `drill stuck-lock` on eight overloaded cores, operations on other tables had a p99 of 0.29 s against 0.35 s before. But working off the 10,000 queued operations took 218 s with the fixed limit, against 152 and 160 s
   with none. We guessed that the cluster's limit of 64 was the cause, and raised it to 256. That gave 239 s on a like machine, so the guess was wrong and the limit stayed. Smaller batches are the likelier cause.
   With the limit that follows the server it took 343 s, and the other tables had a p99 of 0.45 s. So on an overloaded machine a backlog of operations now takes about twice as long.
+
+## The limits in brief
+
+A split, merge or move begins only while few other shards are being flushed, closed or reopened. The limit is 4 to 16 on its server, and is lower when they come back slowly. In the whole cluster it is 1% of the shards, or 64 if that is more.
+Until then its shard serves, and tables take turns. An operation that has taken over 5 s no longer counts, so it cannot starve the others.
+
+The balancer submits an operation only when its locks are free and no recovery is running, and at most one runs for each 200 shards. The relief of slow servers and of hot shards is not bound to that.

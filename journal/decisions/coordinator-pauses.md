@@ -74,3 +74,11 @@ A shard that has handed over answers no reads while its coordinator is away, whe
 
 **Tests.** `HandoverTest` makes each file take 300 ms. Keys paused for 310 ms until the handover worked. It also cuts all power while only the coordinator has the edits.
 Sixty seeds of the main simulation made 1,364 handovers. The planted bug `reads-after-handover` was caught by one seed of 50.
+
+## How long an operation waits
+
+`table flush` and `table compact` take a few shards at a time, and do not hold up splits and moves. An alter or a drop waits for them, and later operations wait behind that.
+
+An operation that has waited a minute for the flush of an offline shard is rolled back. So is one that has waited a minute on full disks, if another operation is queued.
+A restore, range delete or bulk load is rolled back once it has kept shards closed for 45 s. Time without a coordinator does not count.
+Past its commit, an operation waits for its shards to serve. If servers live and yet one cannot be opened within 20 s, it ends and says so in its description, and the cluster goes on trying.

@@ -41,3 +41,11 @@ Now the servers of a rack share out the servers of the other racks, by name: 14 
 splits for exactly one log. Nothing is remembered, so every coordinator says the same. A hash of the log's number would have
 been simpler, but leaves about a third of the survivors with nothing and others with four logs. The price: a single server's
 long tail now has 12 to 32 splitters rather than 64.
+
+## The rules in brief
+
+A shard is given to another heir once opening it has taken 5 s more than three times what the median server needs for as much work. An idle server counts as the quickest that has been seen. So one slow heir among several costs seconds, and a recovery that is slow everywhere is not begun again.
+Each further try gets at least twice as long as the last. There are two more rules:
+
+- If most heirs have been slow for 20 s, one shard is given to a server that has finished, and the rest follow if that one opens quickly.
+- While a server with less than its share of shards is idle, one with over one and a half times its share gives up the excess that it is slow to open. So the first server to be back after a power cut does not keep everything.

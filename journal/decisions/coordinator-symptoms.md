@@ -74,3 +74,23 @@ a server that starts with no storage therefore dies once.
 
 `Timeouts` has five base values, which are options of every node, and derives the rest. The simulation draws all but the one for opening, so it
 also runs with a takeover after 0.5 s and evictions after 1 s.
+
+## The limits in brief
+
+The coordinator keeps a call open to each server, which breaks at once if the process dies. All other troubles follow one rule: a server is evicted when it has had one for long enough, while the coordinator and half of the servers were free of it.
+
+| trouble | evicted after about |
+|---|---|
+| silence | 2 s, or 1.6 s if another server of its rack has just been evicted for silence |
+| a log that takes no appends | 4 s |
+| a starved processor | 5 s |
+| a shard that does not close | 11 s |
+| missing heartbeats, or no contact with the catalog, which keep no client waiting | 12 s |
+| a link that loses large packets | 15 s |
+| its heartbeats arrive, but no node can call it | 23 s |
+
+After a trouble that most servers shared, stragglers get up to 5 s more. But even most servers are evicted after 6 to 11 s of silence, or 31 s over closing a shard, since their shards are offline.
+While the coordinator or the median server is itself slow, the limits stretch up to threefold. They all derive from [six options](../../docs/operating/configuration.md#limits-on-time).
+Each process also measures how long Linux keeps it waiting for a processor (`CpuPressure`), and polls, retries and turns to other peers later by that factor, so that its own lateness sets off no extra work. A starved server opens its shards before it takes on their backlog.
+
+A server that hears neither a coordinator nor its log for 2 s refuses requests. One that was evicted drops its shards, and joins again as a new *incarnation* once it can write a log.

@@ -30,3 +30,16 @@ without a word. So `machine up` says so, and `scripts/test-release.sh` runs a co
 
 **`bench machine`** uses bare files and sockets, not our file service, so that it gives a floor. Its reads pass the page cache, though a
 virtual machine's host may have one of its own. Its far end is a command of its own (`--serve`); two machines that measured each other at once would share the link.
+
+## Corner cases
+
+- `machine up` says so when the start-up cache does not fit. Nodes listen on every address of their machine, unless given `--listen`. They learn of a new coordinator within 10 s.
+- A node whose `data` is a link into a disk is not started while that disk is not mounted. Members of the catalog that all start on bare mount points create a new cluster, which the true disks refuse.
+- If a used disk is mounted over a running node's folder, the node takes that disk up, or exits so that its next start does.
+- With zones, a rack is shown as `ZONE/RACK`, and `cluster up --zones 3` makes such a cluster. `status` warns if a lost zone would stop the catalog or the coordinators, more than double the servers' load, leave under three file nodes, or fill the other disks to over four fifths. A node without a zone does not make up for one that `file-node retire` would empty.
+
+## Removing machines
+
+A machine that is switched off still counts in the vote on the time for a day, so an operator who has removed half of the machines must wait that long before stopping the cluster. That is not needed after a move from two or more machines to as many others, if each of the old ones had servers, all were drained, and every new machine starts again.
+
+If a new machine has a dead one's name and the old one boots again, its nodes refuse to start while the new ones answer. A local cluster starts only the catalog's members that it was made with.

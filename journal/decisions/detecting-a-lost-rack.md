@@ -105,3 +105,50 @@ A coordinator blames no node that it has never heard. So one that starts after a
 
 `DomainWatchTest` has that machine's history, and failed before. The price is that an unsteady machine's real loss is found up to 0.33 s later.
 A *first* stall of all of a rack's processes for 0.2 s still evicts it. Nothing in that time tells it from a loss.
+
+## Asking twice
+
+[With 600 servers](../runs/where-the-time-goes.md#600-servers-two-losses-without-clients) a cut rack was suspected after 0.2 s by the active coordinator, and got a verdict from none of the three. Its heirs were ready, and waited 1.6 s for the usual limit.
+We have no proof of the cause. No stretched limit reaches 1.9 s unless the whole rack has stalled before, and it had not. That leaves an observer which the cut had not yet reached: one answer dismissed a suspicion for good, and silently.
+
+| option | |
+|---|---|
+| Let a majority of the observers decide | A rack that only some can reach would be evicted, which is what the rule prevents |
+| Ask later in the first place | Every loss would pay for it |
+| Keep asking | A rack that one coordinator cannot reach would stay suspected, and be passed over, for seconds |
+| **Ask once more, five rounds later** | Chosen. A false suspicion lasts 166 ms longer |
+
+By its rounds, such a cut gets its verdict after about 0.37 s in place of 2 s. `DomainWatchTest` has the case, which failed before. It was not timed on real machines.
+[A larger simulation](false-suspicions.md#three-ways-to-miss-a-verdict) then found three more ways to miss the verdict.
+
+## The exact rules
+
+Coordinators probe every node by UDP. A rack or machine whose nodes all fall silent together is given up after a tenth of `--silence-ms`, once a file node elsewhere finds it silent too. That is called a *quick verdict*.
+A standby takes over at that moment if the active coordinator was there. A machine in a large rack may take twice as long, since machines are probed in turn.
+
+| case | what happens |
+|---|---|
+| A machine without a file node, or a rack with none and under eight nodes; HDFS; half of the racks or more | Each server gets the whole of `--silence-ms` |
+| A rack falls silent before any running coordinator has heard it, as when all have just restarted | The same, after `--takeover-ms` if the active coordinator was there |
+| A firewall drops UDP | The same. Nobody is evicted for it |
+| A rack or machine stalls for 0.1 to 0.2 s | Its logs go on in new segments. `refloat_fences_prepared_total` counts those |
+| A rack stalls for 0.2 to 2 s, as behind a switch | Its servers are evicted, and join again. For ten minutes it must then be silent for 0.2 s longer than that stall |
+| Whole racks often stall for under 0.2 s, as on an overloaded host | The limit grows to three times those stalls, and shrinks again within seconds |
+| One rack or machine keeps stalling for under 0.2 s | Its own limit grows, up to 0.5 s, for a minute |
+
+`refloat_rack_longest_gap_seconds` shows each rack's longest recent silence, and `refloat_quick_verdicts_total` counts the verdicts. Coordinators that are given `--only-count-verdicts` do nothing else about them.
+Probes carry no data and have no TLS. An echo can only clear a rack, and counts only if it repeats the probe's random token.
+
+While most of the cluster is slow, the limits on silence, takeover and stalls stretch up to threefold, and `--lag-ms` up to half of the silence. Closing a shard gets twice the sum of `--stall-ms` and `--silence-ms`.
+
+A node that is short of processors also polls, retries and turns to other peers later, by up to the factor in its metric `refloat_cpu_slowdown`. It may then take 0.8 s to notice a lost rack, 2 s to replace the catalog's leader, and 5 s to find a way around a broken link.
+
+## The rounds in brief
+
+Every coordinator sends each rack a round of UDP probes every 33 ms, and each node echoes them from a thread that does nothing else. A round counts only if most racks answer in it, so a coordinator that is cut off blames nobody.
+
+1. After two silent rounds the rack is *suspected*. Servers and storage are told to pass it over, and file nodes elsewhere are asked to probe it.
+2. After five it is *lost*, if one of those file nodes agrees and none hears it. All of its servers are *evicted*, that is declared dead, in one record.
+3. If one does hear it, they are asked once more five rounds later, since a cut does not reach everybody at once. A second answer leaves each server to its own limit on silence.
+
+If machines of three racks or more are silent at once, the observer is the likelier cause, and their limits are three times as long. If they outnumber the racks, [none gets a quick verdict](false-suspicions.md).

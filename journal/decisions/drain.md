@@ -24,3 +24,6 @@ no request failed and no shard needed a recovery. The other roles needed no new 
 | the file nodes | 2.7 | 20.0 | 49 |
 | the coordinators | 1.4 | 6.8 | 13 |
 | the servers, each drained first | 12.4 | 8.5 | 77 |
+
+**Rack by rack.** The drill now gives each part's brownout, and has `--by-rack`. Its one run (seed 1245233868, `tiny`, four cores of a machine with a load of 180) failed no request.
+The racks' brownouts were 8, 7, 6 and 1 s, and that of five calm seconds was 2 s. So the target of 1 s a rack has not been shown, and needs an idle machine.

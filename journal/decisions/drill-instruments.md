@@ -55,3 +55,16 @@ ordinary request, which `idle` shows.
 
 `rack-loss` now warms up for 4 s at `tiny` (it was 3), and watches the aftermath for 4 s there (3) and 15 s otherwise (10).
 Its limit of 60 s is unchanged. `steady` warms up twice as long as before, which may flatter it beside older figures.
+
+## After the opens, and a quicker table at rest
+
+With a hundred clients most of a blackout came after the shards had opened, and `phases` had one figure for that. `after_opens` now says when the last orphan began its first request, by its heir's clock, and when the probe's last get, write and scan were answered.
+In a run on four overloaded cores, those were 1.9, 3.6, 3.9 and 3.9 s after the last opening: half of the time had passed before the heirs were even at work.
+
+`--data-mb` wrote its rows in the order of keys, with 32 threads and batches of 250. At `twentieth` that is two shards at a time, so 28 of the 30 servers idled. It now writes three stretches of the table for each server, in batches of 1,000. The rows, the flushes and the checks are the same.
+On four cores, which either way are full, `tiny` with 20 MB took 38 s before and 35 after. Some 24 s of that are its seven flushes, at 57 shards a second, and those are no quicker.
+
+That was not enough. With 100 MB, three runs of `twentieth` had not ended after 420 s, with 26 cores busy. A flush took up to 70 ms of all nodes' processor time above, and that drill has 84,000 of them.
+Most are wasted: its shards have 250 KB, and files under 64 KB count as equal, so compactions merge them again. Playing that rule on log-normal sizes leaves 2.1 to 2.7 files a shard.
+So a table of a thousand shards or more, of up to 400 KB each, now gets three fills and flushes, which no compaction merges. That is 57% fewer flushes, and more files for an heir on average, though its largest shards have fewer. It has not been timed at that size.
+At `eightieth` with 8 MB, on four busy cores, the three fills took 21 s and the three flushes 74 s, which is 65 shards a second. So the flushes are still the step to make quicker, and we did not find what bounds them.

@@ -11,7 +11,7 @@ A second drill would have drifted from the first, and their figures could not ha
 A lone process is a team of one, so the local drill runs the same code. What really differs, who takes the rack away, is `Site`.
 
 Reasoned about and not built: a leader that sends its workers commands. It needs a protocol for each phase, and a port that does
-what it is told. With the symmetric script all members also print the same result, so any one machine's output is enough.
+what it is told. With the symmetric script all members also print the same result, so any one machine's output is enough. Only `own_clock` is each member's own.
 
 A member that fails tells the others why, and they stop at once. One that dies is missed after 30 s. We tried a wrong seed, rack
 and count of servers (2-6 s to the message, on every member), a flush, a log that was being split, no fault, and a killed member.

@@ -35,3 +35,12 @@ The first trial, run again on real processes, left 51 MB in files when its load 
 
 The footer's checksum had never covered its format, since formats 1 and 2 are read alike. `DamageTest` flipped 3 into 2, and the file opened without its summary.
 Eight bytes of timestamp in each index entry broke the limit of two thirds of a byte a row, so that bound is rounded up to 8 s.
+
+## When a shard is compacted, in brief
+
+Each shard flushes by age at [a period of its own](age-pacing.md), so that they do not all flush together. Compactions run at the lowest rate that keeps up, and give way to a backlog of requests unless their shard has too many files.
+
+Compactions merge files of similar size. In a family with a limit on age, they merge only files that lie within a fifth of that limit of each other, so that a whole file expires together and is dropped unread.
+A shard is also compacted when about a quarter of it is dead, when [a range delete has cut rows out of its files](../bugs/summaries-missed-garbage.md), and when reads keep passing dead cells.
+Once in 1 to 30 days [a sweep](sweeps.md) takes the rest. It leaves the later files that have no deletes and will expire whole, so what was overwritten in those stays until then.
+Overwritten cells, and the parts of a shared file that a sibling has let go of, show in no file's summary. So a shard samples its files when they have changed, asks the coordinator how many references its table has to the shared ones, and is compacted if three eighths of its share are unused.

@@ -29,7 +29,7 @@ It recurses over the pattern. And linear time is still the pattern's size times 
 a stack overflow is caught and is the caller's error, and the text that is matched counts the work as it is read. Every few milliseconds the call gives up its processor, and stops if its caller has gone.
 
 We first gave the processor up with `Thread.yield`. With sixteen costly patterns running, a plain write then got no answer for a minute. Our reading is that a carrier thread prefers the virtual threads that it already has to one that is
-handed in from outside. A sleep of no length comes back from outside too, and with it `HostileCallerTest` is served amid the same attack.
+handed in from outside. A sleep of no length comes back from outside too, and with it `HostileCallerTest` was served amid the same attack, but [only by luck](../bugs/costly-filters-starved-the-gateway.md).
 
 ## Nothing is ignored
 
@@ -50,3 +50,15 @@ and while an eighth of the memory is still free for the calls that have begun. T
 
 That did not cure the drill. [Both runs after the change failed](../runs/promise-check-balancing.md#the-repeats), with one and with eight such probes, and no wrong answer. The record should keep each error's text before anyone guesses again.
 [The cause was found later](../bugs/full-gateway-drops-answers.md).
+
+## The exact rules
+
+**Memory.** All calls together may hold a third of the heap, up to 400 MB unless `-XX:MaxDirectMemorySize` is raised. A request counts twice while it arrives. A heap of 1 GB bears rows of 256 MB, if their cells are large.
+
+- A scan fetches its next page only when its caller has taken the last. Pages are smaller while memory is short.
+- The last eighth of the memory is kept for calls that have begun. One caller, which is a certificate's name on one machine, must also leave free a quarter of what other callers do not hold.
+- When there is no room, the gateway ends calls whose callers have not taken 64 KB in 10 s. It ends them sooner if they hold over 32 KB and have written nothing. If there is no such call, it refuses the new one.
+- Such a call gets `UNAVAILABLE`, after which clients try again. If it has neither written nor answered anything, the error says that it has not begun. A call that could never fit gets `RESOURCE_EXHAUSTED`.
+
+**Watching it.** `/ready` answers once it has reached a coordinator. Beside every node's metrics it has `refloat_gateway_call_seconds` and `refloat_gateway_errors_total` by method,
+`refloat_gateway_memory_bytes` and `refloat_gateway_memory_limit_bytes`, `refloat_gateway_shed_total` for calls that were ended for lack of memory, and `refloat_gateway_conflicts_total` for atomic changes that began again.

@@ -35,3 +35,37 @@ So we set out to delete `putInPlace`, and kept it. `MILLIS` tables do not pay fo
 - **Keeping HBase's API off `MICROS` tables.** That is safe, but stops every such program at the upgrade.
 
 `MillisecondTableTest` and `MicrosecondTableTest` have the rules. No client that sends `timestamp_origin` could be obtained, so they build that field by hand, from the API's reference.
+
+## What each method takes
+
+The field `timestamp_origin`, which later clients send with a put, is understood, and any other new field is refused. A gateway that is told to stop first gives its calls 3 s to end.
+
+| method | |
+|---|---|
+| `ReadRows` | Any keys and ranges, forward or `reversed`, `rows_limit`, and every row filter, with `sink` and labels. Regular expressions are RE2's, over bytes, with `\C`, and with up to some 4,000 alternatives. Each row is read at one instant, and a scan is no snapshot. One that finds no rows reports how far it has come. A filter that names a family which the table lacks, exactly and not by a pattern, is `NOT_FOUND` |
+| `MutateRow`, `MutateRows` | `SetCell`, `DeleteFromColumn` with or without a range of time, `DeleteFromFamily`, `DeleteFromRow`. A batch's entries for one row take effect in their order. If one fails and is not itself at fault, the rest of its row's are not sent. Those that are not begun when the deadline nears get `UNAVAILABLE` |
+| `CheckAndMutateRow` | Atomic, with any filter. A missing family is `NOT_FOUND`, as in a read |
+| `ReadModifyWriteRow` | Increments and appends, atomic together |
+| `SampleRowKeys` | The end of each shard, with the bytes before it as the servers last reported them |
+| `PingAndWarm` | Only answers |
+| `CreateTable`, `GetTable`, `ListTables`, `DeleteTable` | With initial splits, either granularity, pages, and the views `NAME_ONLY`, `SCHEMA_VIEW` and `FULL` |
+| `DropRowRange` | A prefix or all rows, [without reading them](../../docs/using/snapshots.md#deleting-many-rows). Like `DeleteTable`, an operator can [undo it](../../docs/using/snapshots.md#undo) for a day |
+| `ModifyColumnFamilies` | All modifications or none. A rule for garbage is `max_num_versions`, `max_age`, or any nesting that means the same as a union of those two, which is how it is shown afterwards |
+| `CreateBackup`, `GetBackup`, `ListBackups`, `UpdateBackup`, `DeleteBackup`, `RestoreTable` | A backup is the [snapshot](../../docs/using/snapshots.md) of the same name, whatever cluster is named. As in Bigtable it lies inside the cluster; for a copy outside, use [`refloat backup`](../../docs/operating/backups.md). Any `expire_time` in the future is taken. A backup that takes over 5 s is answered as unfinished, and clients poll it with `GetOperation`. A restore is done when it is answered. Lists have the newest first. A restored table has every cell of the backup, and no rules for garbage. No `filter`, `order_by` or hot backups |
+
+**Everything else is answered with `UNIMPLEMENTED` and its name**, and changes nothing. That goes for methods (`UpdateTable`, SQL, change streams, `CopyBackup`,
+`SnapshotTable` and its kin, views, IAM, consistency tokens, instances), and for fields, also those of a later version of the API: request statistics, aggregates (`AddToCell`),
+an app profile other than `default`, and a table's settings other than its families. Two combinations are refused in the same way:
+- an intersection of an age and a number of versions, which is HBase's `MIN_VERSIONS`;
+- dropping a family and creating it again in one request.
+
+If another alteration creates or drops a family between the arrival of a `ModifyColumnFamilies` that names it and that request's turn, the request ends `ABORTED` and changes nothing.
+
+Servers take [the filters that they have](../../docs/using/data.md#filters) from a chain: one pattern on keys, exact families, qualifiers by name, range or pattern, a range of time, limits on versions and on cells,
+a range and a pattern of values, and the stripping of values. Up to 32 ranges of rows share a scan. The gateway applies the whole filter to what they return.
+Offsets, samples, conditions, sinks, patterns on families, most interleaves and patterns past the servers' limits run only there, so put them last in a chain.
+
+A token's `start_time` may be at most a minute ahead of the gateway's clock. Writes whose times lie ahead wait once they take half of a shard's room for tokens.
+
+A predicate that servers cannot decide alone, and an append whose result has over 256 KB, [read the row and then write it](gateway-atomic-rows.md) if those cells are unchanged. If others change just those cells
+without pause, the gateway keeps trying until the caller's deadline, or ends with `ABORTED` after a thousand tries. Increments, smaller appends, and predicates that servers decide, do not suffer from that.

@@ -45,3 +45,12 @@ References of undo that is about to give way no longer count. The file is rewrit
 
 - Shards on many servers can rewrite into the same nodes' reserves at once. Those that fail try again with growing pauses, and [merge small files meanwhile](../bugs/rewrite-without-room-stopped-merges.md). This was not run on more than three nodes.
 - A rewrite takes disks from full to exhausted while it runs, and deletes of single rows are refused for that long.
+
+## The rules in brief
+
+Writers and repair avoid a node with under a fifth of its disk free. A node is *full* when only its reserve is left, which is a 32nd of the disk, and from 96 MB to 2 GB.
+Once too few nodes have room, servers refuse puts and increments, and flush so that their logs can go.
+
+Large files may use half of the reserve. The other half is for files that make room: a compaction of garbage whose inputs nothing else keeps, and a flush that a deletion or a close waits for.
+The last 8 MB are for the procedure log and other small appends. So [reads, recoveries and drops go on](storage-full-disks.md).
+Each file node and catalog member also keeps a *ballast* file, which it shrinks if another program takes the last byte. A write that finds no room counts as a full disk, whatever the file system reports, as under a quota.

@@ -50,3 +50,7 @@ snapshot, and older logs and snapshots are still read. The line that is logged w
 
 A class that mirrors the options would fall behind them. Instead the file is turned into options before they are parsed, and its keys are checked against the commands' own descriptions.
 So an option that is added later is a key at once, with the same checks and the same help.
+
+## When a node is ready
+
+A server is ready while it has joined and is not cut off, a file node while the catalog hears it, a catalog member while it knows a leader, a gateway once it has reached a coordinator, and a coordinator once it leads or follows the procedure log. `refloat status --json` shows each node's HTTP address as `http`.

@@ -48,3 +48,7 @@ Now a waiter is parked at one resource that blocks it, and `LockingTest` shows e
 
 Deadlines and retention use a clock that is carried in the log and runs only while some process is active. With the
 wall clock, a jump or an outage would roll back everything that was live.
+
+## The limit on tokens
+
+A coordinator remembers one token for each 768 bytes of its heap. Past half of that, requests that it would refuse fail as overloaded, and past all of it every new one does.

@@ -51,3 +51,14 @@ On a very busy machine, one Maven run failed every simulated test from some poin
 and seeds passed outside Maven. No stack was captured, so the cause is inferred: the test runner's own thread locks
 standard output now and then, a simulated thread that met it there was set aside while it held the logger's lock, and
 its run ended first. The simulation now passes output on from its scheduler's thread (`HeldOutput`). No test was changed.
+
+## The rules in brief
+
+A coordinator that gives way or stops first reads its state back from storage, and saves a snapshot from memory if it cannot.
+If a log is missing, a standby loads the snapshot again, and never takes that for the end.
+
+While clients and servers look for the active coordinator, each standby holds their question, and answers it on taking over.
+
+A new coordinator assigns no shard until every living server has told it its highest epoch, or for 10 s. This *roll call* shows whether old disks have undone the log's last records.
+Servers also repeat their last opens, closes and reports to it, from which it [makes up for lost moves, splits, merges and purges](../bugs/undone-move-left-its-shard-offline.md).
+Ten seconds later it asks each server whether it has every shard that is open there. If one lacks such a shard, the loss is listed and the server is evicted: at once if it discarded the shard, and otherwise when the loss has been given up.

@@ -50,6 +50,7 @@ A splitter is often no heir of the same log, and then began only once an heir ha
 **That shows no clear gain on one machine.** The columns come from two machines, and a third run before is left out because opens of other shards got into its trace. The change can help only where the split ends before the command, and here the slower of the two took 0.1 to 0.3 s and ended after it.
 We kept it for the other case. In one unpinned run before it, both splits had ended at 253 ms, the last command came at 490, and the last heir had its edits at 992.
 With it, in two runs of `eightieth` whose splits ended early, the last heir had its edits 1 and 113 ms after the last command. Neither change was timed alone by the blackout.
+`PreparedEdits` [has since given way](opening-before-the-command.md) to loading the whole shard early.
 
 ## Tried and dropped
 

@@ -59,3 +59,12 @@ With real processes, where reading is cheap beside flushing, the passes gained l
 
 A writer that keeps leaving slow disks makes many small segments. A splitter refused a 4,097th stretch, also to its own heir, and kept emptied ones for 15 s. So such a tail
 failed on every heir, as the review had suspected and a test then showed. The splitter now drops its oldest stretches, and refuses only when 4,096 are *waiting* to be read.
+
+## The rules in brief
+
+An heir reads a tail of up to 128 KB itself. For a longer one, some survivors act as *splitters*: each reads a stretch of the log once, and hands every heir the edits of all its shards in one call. A stretch with over 24 MB of edits is read and handed out in pieces.
+Splitters write nothing, and are only caches. An heir leaves one whose peers, or its own reading of the log, would be far quicker.
+
+A replay always fits the heir's memory. If the edits do not fit at once, it makes further passes, each for as many whole shards as fit. A heavy shard fetches its own edits as it goes, and holds up no quiet one.
+If that would take over three passes, the heir first writes what it lacks to files in its own folder of `ahead/`, in order of shard, and the passes read those. It deletes them afterwards, and does without them if storage is short of room or fails.
+What still does not fit goes into sorted files, or on full disks is left in the log and read from there. A shard that lacks any part of its history does not open.

@@ -54,3 +54,11 @@ with them. The next nine took only the culprit. `refloat status` listed it, and 
 
 That run showed a mistake. Among empty servers the first by name was chosen, so two small ones could have taken turns for ever beside a large one.
 Now the oldest goes first, which gives each a turn.
+
+## The rules in brief
+
+The coordinator counts the servers that have crashed while they opened a shard. From the third on, the shard is in *quarantine*, and `refloat status` lists it.
+It is tried on a server that has no other shards, in ever smaller groups of suspects, and at most 20 s apart. If there is no such server by then, it is tried beside other shards.
+
+A shard that does open, but is the only one to have been on three crashed servers in a row, gets such a server too, and waits at most 10 s for it.
+After five crashes in a row, or eight if other shards shared them, a shard is kept off the last live server. It is not tried at all while 13 of its victims are down.

@@ -61,3 +61,7 @@ its goodput was 67% of the capacity, where 80% is required (seed 749009951). We 
 - **A node with TLS spent some 300 ms hashing an empty password.** Netty puts the key into a PKCS #12 store in memory, once for each of three contexts. Thread dumps during the start showed it.
   The older kind of store does no such work.
 - **`drill hostile --tls` at first attacked nothing** with its raw frames, since they never got past the handshake. They now go through TLS.
+
+## Details of renewing and revoking
+
+A connection ends when the certificate of either end expires, and the node has the caller connect again shortly before. A line of `revoked.txt` may also be `CN=alice` or `alice (admin)`, and end with a `# comment`. A running client takes the list up within 5 s as well. With any other line, `--check` fails and no process starts. A running one logs that line, applies the others, and lets nobody back in until it is mended. The list and the certificate are taken up apart, so trouble with one does not hold up the other. The `part` of `refloat_credentials_trouble` says which it is.

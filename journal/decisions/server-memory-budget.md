@@ -50,3 +50,17 @@ a large value, and 128 scans whose replies are never read.
 
 Callers that never read can still make other *large* reads wait, for ten seconds at a time. Memtables, the block cache and the dedup
 tables are outside the budget, and keep their own limits.
+
+## Figures for sizing
+
+A server sizes everything by its heap:
+
+- Memtables, which hold unflushed writes, get 30%.
+- The block cache gets from a sixth to a third. A third of 4 GB holds the filters and indexes of two billion small rows.
+- The outcomes of recent writes, by which it recognises retries, get an eighth of what the memtables leave. That takes 360 bytes for each client in each shard, and 24 for an idempotency token. The oldest go when it is full.
+  At 3,333 writes a second, a heap of 2 GB remembers at least 70 s, even with 10,000 clients. A client retries for 100 s by default, and a retry that comes too late ends as `FORGOTTEN`. With thousands of clients and more writes than that, add heap in proportion.
+- It refuses shards beyond about one for each 12 to 16 KB of heap.
+
+Values of the full 10 MB work with any heap.
+
+With checkpoints off, a server's log takes twice `--flush-log-mb` of storage, and a dead server's log crosses the network twice. A recovery then takes at least twice a surviving machine's share of the log, divided by that machine's bandwidth. So 150 machines with four servers each need four times the network of 600 small ones to recover as quickly. A catalog's leader at 600 servers uses over one core, and two or three just after an election. A busy client calls each server about 40 times a second, however few writes it has for each.

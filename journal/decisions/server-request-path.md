@@ -61,3 +61,14 @@ Twice HBase's gets from 64 blocking threads means 300 µs for each under load, w
 `zombie` and `overload` passed. `overload` had failed before these changes with the same seed, at a goodput of 0.72. The quiet table's p99 was 188 ms usually and 508 ms under overload, against 861 and 998.
 `hostile`, seed 1399893053, **failed** once at a load average of 160, with builds on its cores: two servers were evicted for logs that stalled for 3 s, and the attacker ran out of buffers.
 We did not trace it. Replies to large calls were then still built on the thread that hears from storage, so we moved them to the pool. The two attacks then passed by themselves under the same load, and the whole drill passed with that seed at about half of it.
+
+## The rules in brief
+
+- A small call runs on the network thread that read it, for up to 250 µs in each turn of that thread. Larger calls go to a pool, and only an item that must read from storage gets a thread of its own.
+- No thread waits for the log, a confirmation or an opening shard. The thread that hears from storage sends the answer.
+- Small calls travel in [HTTP/2 frames of their own](call-frames.md) on gRPC's connections. They skip most of gRPC's work, and keep its TLS and roles.
+- With eight processors or more, a busy network thread [polls](polling-loops.md) for a moment before it sleeps. So does one that awaits a read's confirmation, while those come quickly.
+
+The frames of a large message count as signs of life, and a port sends pings while they arrive. A client takes a call for lost only after 5 s with neither a reply nor such progress.
+
+A full table forgets its oldest outcomes, beginning with those of any connection, machine or certificate that takes over a third of it. It knows how far back it still reaches, and refuses an older retry, whose outcome is then unknown.

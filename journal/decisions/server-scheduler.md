@@ -89,3 +89,7 @@ credit did not bring it back, and a profile puts only a few percent in the new c
 
 It removed the limit of one second, cold lanes, the narrowing of lanes, slices, the two kinds of turns, small reads and the cache's list of arrivals: 1,190 lines, and two fixed
 durations. It added 2,800 lines, so the code has grown, and one fixed duration, the deadline of a caller that gives none. Three more are fractions of the timeout of a call.
+
+## When an item is dropped
+
+If a flow's queue keeps growing, the server sheds its items that have waited 100 ms. Otherwise an item is dropped only if it cannot end by its deadline.

@@ -42,3 +42,5 @@ The slowest tenth gained nothing, since those gets are of rows that were never h
 ## What it does not do
 
 A shard that is moved, split or merged on purpose still opens cold, since no manifest passes between living servers. A list is up to a minute old, so it knows nothing of a file that was made since.
+
+The lists of hot blocks [have since been deleted](file-outlines.md#the-hot-blocks-are-gone).

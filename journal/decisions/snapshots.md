@@ -89,3 +89,39 @@ With snapshots at the cap of a 4 GB heap (66 of 16,000 shards, 2.1 million shard
 A row of several replies is read [as of its first piece](wide-rows.md), and the server looks for later edits or later files to tell whether it has changed. A range delete leaves neither. So a `get` that spanned a truncate returned one column of four.
 It was found by asking what else assumes that rows change only by edits. Files are exchanged only while a shard is closed, so the rest of a row is now refused in any other epoch, and the client begins the row again.
 Tables with a limit on age had that rule already. `WideRowInstantTest` has the case.
+
+## Thresholds and corner cases
+
+These are the rules at cluster version 13.
+
+`--max-age` may also keep a cell which had expired a few seconds before the snapshot, if no read had found it expired. A snapshot takes turns with `table flush` and `table compact`. One that has a time to expire goes later by as long as the cluster has been off, and `keepSnapshotUntil` changes that time.
+
+This reads many shards at once, and writes a file for each, with every version and its timestamp. It takes the options of `scan` that choose cells. The files' names are in order of key. They stay in `_temporary` until all are whole, and `_SUCCESS` appears last.
+Each [begins and ends with a line](../../docs/using/data.md#export-and-import) that `import` checks. Import all of them together, or one at a time: any other selection is refused, and so is a mix of the files of two exports.
+It reads from a clone named `TABLE.export-ID`, whose cells do not expire. If the command is killed with no chance to clean up, drop that table yourself.
+
+These read no rows and write no tombstones. The shards of the range are flushed, and then pause as for a split, while their references to files are cut.
+A shard that keeps some of its rows is then compacted while it serves. In a long series of deletes, one now and then waits for that.
+All of the range goes at one instant. A write is either before that or after it, and a retry of an earlier one brings nothing back.
+If one of those shards loses its server just then, the others serve until it is back. Through a gateway this is `DropRowRange`.
+If disks have no room left for the flush, `truncate --purge` does without it. The table then has a new id, as after a restore.
+
+No shard flushes again while it is paused, unless disks are full. If the pause lasts 45 s, the operation is rolled back.
+
+A restored or undropped table has a new id, so a scan that is under way fails [as after a drop](../../docs/using/data.md#when-a-table-or-family-is-dropped-in-the-middle), and an older snapshot of a range can only be cloned.
+Shards that were merged since a range was deleted may be split again as it returns.
+A range returns under the limits that its table has now, whatever they were in between. A family that was dropped meanwhile stays dropped, and if another has taken its name, the snapshot can only be cloned.
+If a family's limit was raised between the delete and its undo, the cluster must record the range's first and last key for that family. All tables and snapshots together have 6 MiB for such keys, and an undo that needs more is refused. Delete the table's other snapshots, or clone this one.
+
+An undo snapshot is kept until the cluster has run for a day, not counting time in which a coordinator runs all alone. `--purge` makes none, and `snapshot delete undo-ID --yes` ends one. Otherwise it goes sooner only for room:
+
+- Once most disks have had under 4 GB free, or a fifth of a small disk, for 5 s, the oldest go, a few at a time, until there is room. Disks that are full get 20 s first, and then a drop cures them. One that is in use or would free next to nothing stays, and running [restores of backups](../../docs/operating/backups.md#restoring) are rolled back first.
+- A drop or alteration that has no room even for its flush keeps none.
+- Neither happens for half an hour if a file node's absence may have caused the shortage, and such a drop is rolled back. Use `--purge`, or retire a node that will not return.
+- The oldest also go if all snapshots together pass their [limit](../../docs/using/snapshots.md#limits).
+
+- A snapshot or clone [takes seconds at most](../../docs/benchmarks.md) if the table is flushed. Shards that have unflushed writes add the time to flush them, to a drop too.
+- A snapshot's list of files lies in storage, at some 70 bytes a file. A clone or restore first reads it back. When a snapshot is deleted, the coordinator reads the lists of all others to find what it may free.
+- Coordinators keep one entry for each 2 KB of their heap, and 3 million at most. A snapshot takes about ten, one more for each 7,000 files, and one for each 128 bytes of the table's attributes. Past that, `snapshot create` is refused. Until the cluster is at [version](../../docs/operating/upgrading.md) 12, each shard and file takes one too. So do those from a shard on that has thousands of files, as just after a careless bulk load.
+- `refloat lost` names the snapshots that need a lost file or log, and their restore is rolled back. Once that is given up they are listed as `damaged`, and a clone or restore needs `--accept-damage`.
+- If a table is dropped while a server of its shards is being recovered, the snapshot keeps that server's log too. If that log is lost, the drop is rolled back: give the log up first, or use `--purge`. If it is lost amid the drop, that waits until you give it up or the undo goes.

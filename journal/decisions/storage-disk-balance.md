@@ -35,3 +35,9 @@ except that it is still a source.
 - A writer that paused before its commit may still have synced copies there, which the catalog has never heard of. If three nodes were retired together, those could be all of its copies. Waiting until such ids expire would take an hour, so the catalog refuses any new file or segment that names a retired node, and the writer begins again.
 
 Each seed of `drill simulation --file-service` now retires a node under faults. Half of them wait for the end and empty its disk at once, and the others cancel half way.
+
+## The exact rules
+
+**Adding nodes** takes only starting them. A new node, or one that returns, gets its share of new writes at once, in proportion to the size of its disk, and its share of the old data at a quarter of
+repair's rate: 450 GB take 4 to 30 hours. Balancing ends when every disk is within a tenth of the mean, and stands still while any copy is being repaired or a dead node is waited for.
+Nothing is moved for a difference of less than a 5,000th of a disk. `repair set --balance off` stops it. A node that returns after repair deletes the copies that have been made elsewhere, once three others are known to be sound.

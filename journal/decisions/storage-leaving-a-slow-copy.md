@@ -52,3 +52,14 @@ machine's share from ours. Before repair existed the same seed lost data, as bad
 On a quiet machine the same seed gave stalls of 119 ms for a paused node and 109 ms for a paused rack, and a fence p99 of
 90 ms, so most of it was the machine's. One other seed of two still missed the fence's target
 ([benchmarks](../runs/earlier-benchmarks.md)).
+
+## The rules in brief
+
+Readers order segments by their entries' numbers, and drop duplicates. A follower of a live log, such as a standby coordinator, sees only what the writer says that it has acknowledged.
+
+The limit on a copy's lag is about 100 ms. It is as low as 25 ms for a writer that has seldom moved, and up to 1 s while healthy copies vary widely too. Reads, seals and placement [judge slow nodes in the same way](storage-peer-health.md).
+The writer of a file just drops a slow copy, and another node fetches the file at the end.
+
+On three racks or zones, a spare that avoids one cannot be spread as widely as usual. Such a spare is registered as *unused*, and the writer has the catalog clear that mark before it sends anything there. A fence can then seal an unused spare as empty without asking any disk.
+Any other spare names up to four more file nodes as its [*keepers*](../bugs/empty-spare-blocks-the-fence.md), which record whether it has been used. Before the writer sends anything there, it has that recorded by the catalog, or by all keepers but one.
+The keepers that record it must be spread over racks as the copies of an acknowledged entry are. A fence can therefore seal the spare as empty if one copy is empty and every keeper says that it was never used.

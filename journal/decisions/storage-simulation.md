@@ -30,6 +30,7 @@ or a rack; cuts in one direction; lossy weather; paused clients; disks that are 
 acknowledged is read again. Disks that are full or corrupt are not drawn yet.
 
 Virtual time also lets a seed judge waits, which the real drill only reports. Under a single fault that the service is meant to ride out, no append may take over 1 s and no fence over 3 s.
+A log whose copies have all restarted is [not charged for a keeper's silence](../bugs/a-lost-question-to-a-keeper.md#the-limit-of-3-s), up to a call's time.
 Every fault lasts at least 1.5 s, so an append cannot pass by waiting it out. A seed takes about two seconds.
 
 ## Can it fail?

@@ -33,3 +33,23 @@ We first planted "the token survives a restart" as a token that a restart leaves
 states without finding fault. It was right: a token that stays revoked is as safe on disk as in memory. The danger is
 a restart that gives the right to append *back*, which is what an old disk would do to a flag. The planted mistake is
 now that, and is found.
+
+## The rules of sealing in brief
+
+1. One witness is enough to seal, and so are two other copies. Until two witnesses have answered, the sealer waits for every node that is not known to be silent.
+2. The longest copy gives the length. A torn end counts up to its last valid frame, and a missing or corrupt copy proves nothing. One that its disk refuses to read has not answered at all. After a minute of that it counts towards the list of losses, but never towards a seal.
+3. The sealer gets those bytes onto two nodes, by extending a shorter copy if it can, and records the length in the catalog. If there are rival sealers, the first wins.
+
+A node goes on with [work that outlasts its call](../bugs/slow-storage-was-taken-for-dead.md), and the next try joins that. Fences that begin together share their calls.
+
+Two disks that have lost synced writes would look like a shorter log. So file nodes report in their heartbeats how much of each open segment is acknowledged, and the catalog records that within a quarter of a second. No append waits for this.
+While the catalog is late, other file nodes and its members keep those lengths on their disks.
+A seal with no witness, as after a power cut, asks all of them, and waits up to `--call-ms` for any that is silent.
+
+No seal may be shorter than that record, so such a log gives an error until a whole copy returns. A copy that had no say in a seal is kept until it has been asked, and if it has more that was acknowledged, the loss is reported.
+Every reply to a client also says how far its server's log is acknowledged. A client that learns of a fence below that reports the loss, and refuses its own requests.
+
+No fence reaches a writer that is cut off together with its copies. So after 30 s without the catalog, a log takes appends and confirms reads only while the live file nodes that it cannot reach are too few to acknowledge a write for anybody else (`WriterLease`). Once that lease has lapsed, only the catalog renews it.
+
+To give such a log up, `LeaseExpiry` marks it, raises a counter in the catalog, passes that to file nodes which could store a write together, and waits for two leases. A writer that hears of a higher counter gets no renewal until it has looked its logs up.
+Only nodes that the writer is sure to know count: each open segment has the version of its writer's list of nodes, and each node the version since which it has been alive.

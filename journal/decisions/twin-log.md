@@ -100,3 +100,14 @@ So the twin costs a recovery about 10 ms. Writing one log after the other was no
 ## Planted bugs
 
 The simulation's seed 1 catches `one-log-acknowledges`, `surplus-entries-applied` and `takeover-without-fence`, which was planted afresh.
+
+## The rules in brief
+
+Storage's nodes are dealt into two *sides*, each with a share of every rack. The log lies on one side and the twin on the other, and snapshots take turns. Two snapshots are kept, with the logs from the older one.
+
+- Either log may be ahead by a few entries. So each entry says how many counted when it was sent, and a reader holds back the rest.
+- Fencing either log stops the writer, and either has all that counts. A taker fences both, waits half a second for the slower, and reads the longer.
+- What a taker has read but does not know to count, it *carries over*: it writes those entries again at the start of its own logs.
+- A reader that fails on one log turns to the other, and passes over a snapshot that is out of reach.
+
+`twin.pml` is the model, and the journal has the options and the cost. A cluster at version 10 has no twin. When it is finalized its coordinator hands over, and the next generation has one.

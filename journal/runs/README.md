@@ -25,6 +25,12 @@ In older pages, "the last round" means the fixes that followed `0c425d1a`.
 - [`twentieth` at version 7: 1.3 s against 2.2, and still over the limit](twentieth-at-version-7.md)
 - [`twentieth` at version 8: 1.3 s against 1.6, and still over the limit](twentieth-at-version-8.md)
 - [Quick verdicts on separate machines](separate-machines-with-quick-verdicts.md)
+- [`twentieth` with a hundred clients](twentieth-with-many-clients.md)
+- [Where the processors of `twentieth` go](twentieth-profiled.md)
+- [Thirty servers at the close](thirty-servers-at-the-close.md), on separate machines
+- [Where a recovery's time goes](where-the-time-goes.md), on separate machines
+- [The fleet at full size, at version 12](fleet-at-version-12.md)
+- [The figures at the close](figures-at-the-close.md)
 
 ## Requests
 
@@ -47,6 +53,10 @@ In older pages, "the last round" means the fixes that followed `0c425d1a`.
 - [The promises, checked again after the work on overload](promise-check-overload.md)
 - [The promises, checked again after the work on balancing and repair](promise-check-balancing.md)
 - [What Refloat promises, at 0c425d1a](promises-at-0c425d1a.md)
+- [The promises at version 13, with a crowd, tenants, a schedule and HBase's API](promises-at-version-13.md)
+- [The promises at the close, on a host that was short of processors](promises-at-the-close.md)
+- [Closing checkpoints and the fence at a verdict, tested independently](closes-and-fences-at-version-13.md)
+- [Seeds and planted bugs at version 13](seeds-at-version-13.md)
 - [The independent check of the promises, in the last round](promise-check-last-round.md)
 - [The promises, checked again after the work on losses](promise-check-after-the-losses.md)
 - [The promises, checked again at version 6](promise-check-version-6.md)
@@ -72,6 +82,11 @@ In older pages, "the last round" means the fixes that followed `0c425d1a`.
 - [An independent hunt in version 7's mechanisms](independent-hunt-version-7.md)
 - [A new user follows the manual at version 8](new-user-at-version-8.md)
 - Independent tests at version 11: [cells, settings and time](cells-settings-and-time-at-version-11.md); [space, versions, backups and exports](independent-test-of-space-and-versions.md); [the client's routing and learned addresses](testing-routing-and-addresses.md); [the twin log, and giving data up](twin-log-and-giving-up.md)
+- [Changed checks and the catalog's accounting, read at version 12](checks-and-catalog-at-version-12.md)
+- [An independent test of early opens, outlines, waves and lanes](independent-test-of-early-opens-and-lanes.md)
+- [An independent test of schedules, pages and slices](independent-test-of-schedules.md)
+- [An independent test of manifests, later backups and sweeps](independent-test-of-manifests.md)
+- [Shedding, patient writes and standing streams, read and run by somebody else](shedding-and-streams-at-version-12.md)
 
 ## Where each stage of the work ended
 
@@ -87,3 +102,8 @@ In older pages, "the last round" means the fixes that followed `0c425d1a`.
 - [Independent tests of the fixes at version 9](testers-at-version-9.md)
 - [Independent tests at version 10](testers-at-version-10.md), and [further ones with the first closing runs](closing-runs-at-version-10.md)
 - [The last independent tests and closing runs](last-closing-runs.md)
+- [The old reproductions at version 13](old-reproductions-at-version-13.md)
+- [An independent test of tenants](independent-test-of-tenants.md)
+- [An independent test of merged calls, direct sockets and the pace of bulk work](request-path-at-version-13.md)
+- [An independent test of the last fixes](independent-test-of-the-last-fixes.md)
+- [How reliable CI is](ci-reliability.md)

@@ -1,7 +1,7 @@
 # Earlier benchmarks
 
-This was the manual's page of benchmarks, with every run, the worse ones too. [docs/benchmarks.md](../../docs/benchmarks.md) now has one current figure for each question.
-All but the sections on time series and dashboards, and the row on pauses, are from `0c425d1a` or before. Reads were then [not yet confirmed with storage](cost-of-the-fixes.md).
+This was the manual's page of benchmarks, with every run, the worse ones too. [docs/benchmarks.md](../../docs/benchmarks.md) now has the last build's figures, and [the page that it replaced](#the-page-of-versions-6-to-13) is at the end.
+Of the rest, all but the sections on time series and dashboards, and the row on pauses, are from `0c425d1a` or before. Reads were then [not yet confirmed with storage](cost-of-the-fixes.md).
 
 Unless a section names others, the machine is a virtual one with 32 AMD EPYC cores, 125 GiB of memory and one ext4 disk, on Linux 6.18. It ran nothing
 else, though its host had other tenants. All nodes are processes on it, so they share that disk and talk over loopback.
@@ -783,3 +783,213 @@ The plot is `scripts/plot.py fleet`. Each size but 600 was run once. From 600 to
 
 Creating the table holds up all other work, a recovery included, for 1.4 s at 240,000 shards and 4.9 s at a million.
 [The journal](../decisions/coordinator-at-scale.md) has the earlier runs, three of which failed.
+
+## The page of versions 6 to 13
+
+This is the whole of the manual's next page of benchmarks. It was cut because it mixed too many builds.
+
+This page has the latest measurement for each question, including the targets that were missed. Figures with commas or semicolons between them are separate runs.
+Each section links to the journal, which has the seeds, the timelines and earlier runs.
+
+Unless a section says otherwise, all nodes were processes on one otherwise idle virtual machine with 32 AMD EPYC cores, 125 GiB of memory and one disk. They share that disk, and talk over loopback.
+A build is named by its commit, or by its newest [cluster version](../../docs/operating/upgrading.md). Today's is at version 13. Most figures are of older builds, so read them beside [what the latest fixes cost](#what-the-latest-fixes-cost).
+"HBase" is HBase 2.6.4 on HDFS 3.4.2, which we tuned unless it is marked as default. It ran on the same kind of machine, on another day unless a section says otherwise.
+
+### Losing a rack
+
+The *blackout* is the time from the fault until a client has read, scanned and written the last of the lost servers' shards. The rack falls silent under live traffic, and takes its file nodes with it.
+*Bystanders* are the requests to all other shards meanwhile. Unless it says otherwise, each run ends by checking every acknowledged write.
+
+A drill's *shape* is its size. The shape `twentieth` gives each surviving server the same work as at full size.
+
+| shape | servers | racks | shards | writes a second | a lost rack has |
+|---|---|---|---|---|---|
+| `small` | 12 | 4 | 1,200 | 10,000 | 3 servers with 256 MB of log each |
+| `zones` | 12 | 3 | 4,800 | 20,000 | 4 servers with 256 MB each |
+| `twentieth` | 30 | 15 | 12,000 | 100,000 | 2 servers with 2 GB each |
+| `full` | 600 | 15 | 240,000 | 2,000,000 | 40 servers with 2 GB each |
+
+#### On one machine
+
+These are runs of `./refloat drill rack-loss`. The first row is of `5860e02f`, at version 13. The others have one client: the second is at version 10, and the rest at version 7. `--log-mb` shortens each lost server's log, to save time.
+
+| what is lost | options | blackout, s | target |
+|---|---|---|---|
+| [a rack, under 100 clients, with no data at rest](twentieth-with-many-clients.md#with-merged-calls-and-direct-sockets) | `--shape twentieth --clients 100 --log-mb 64 --warm-up 25s --observe 5s` | 2.92, 2.41, 1.62 | 0.5, **missed** |
+| [a rack](testers-at-version-10.md#the-main-job) | `--shape twentieth` | 1.61, 1.41, 1.38 | 0.5, **missed** |
+| [a rack with the active coordinator and the catalog's leader](../decisions/recovery-on-busy-processors.md#result) | `--shape twentieth --log-mb 384 --with-leaders` | 1.70, 1.78 | 1, **missed** |
+| [one server, which is killed](../decisions/recovery-on-busy-processors.md#result) | `--shape twentieth --log-mb 384 --lose server --fault kill` | 1.19, 1.19 | 0.25, **missed** |
+| [one zone of three, with both leaders](../decisions/preparing-the-fence.md#what-that-gains-by-itself) | `--shape zones --log-mb 32 --with-leaders` | 1.63, 1.39, 1.52 | 2, met |
+
+A hundred clients fill the machine: before the fault their p99 was 0.4, 1.2 and 0.8 s, against a target of 50 ms, and the brownout was 7 to 9 s, against 2. Both are **missed**.
+
+In [three runs of the second row at version 8](twentieth-at-version-8.md), the rack was declared dead after 0.2 s. Bystanders had a p99 of 476, 513 and 557 ms, which **misses** the target of 100 ms.
+Most of the blackout is waiting for processors, since the live load takes over half of the 32 cores.
+A local cluster of this size pins its nodes to pairs of cores. That gains about 0.3 s, and only on one shared machine.
+
+#### Beside HBase
+
+Three of twelve servers are killed, with 300 shards and about 800 MB of log. These times count from detection, to leave out HBase's session timeout.
+Refloat had live traffic and also lost those servers' file nodes. HBase had no traffic and lost no DataNode. [The first two rows](twentieth-at-version-8.md#small-beside-hbase) ran in turn on one machine, with Refloat at version 8. [The third](earlier-benchmarks.md) is from another day.
+
+| | seconds from detection |
+|---|---|
+| Refloat: `./refloat drill rack-loss --shape small --fault kill` | 0.33, 0.26, 0.33 |
+| HBase: `testing/hbase-comparison/hbase recover config=tuned` | 7.42, 7.50, 7.17 |
+| HBase with its default settings: `testing/hbase-comparison/hbase recover config=default` | 17.3, 15.3, 15.7 |
+
+#### On separate machines
+
+These runs of `refloat drill rack-loss --fault outside --shape full` were on shared virtual machines of 4 to 8 cores, with a round trip of 2 to 3 ms. The fault was a cut of the network.
+[The journal](where-the-time-goes.md) shows where the time goes, beside a limit of 0.2 s.
+
+| cluster | build | what is lost | blackout, s | target |
+|---|---|---|---|---|
+| 30 servers and 100 clients, with cold caches (`--servers 30 --log-mb 512 --data-mb 300`) | `d92699cc` | a rack, twice | 0.61, 0.88 | 0.8, met once |
+| the same | the same | a rack with both leaders | 0.91 | 1.3, met |
+| the same, on hosts that stole up to half of the processors | `223f8843` | a rack | 1.70 | 0.8, **missed** |
+| [600 servers and 20 clients](separate-machines-at-version-8.md#600-servers), with no data at rest | version 8 | a rack, with 93 GB of log | 2.76 | 0.8, **missed** |
+| [12 servers and 300 clients](separate-machines-at-version-8.md#a-zone), with 5 ms between zones (`--shape zones`) | version 8 | a zone, with both leaders | 1.82, 2.63, 2.19 | 2, **missed** |
+
+In the first two rows the brownout was 12, 7 and 5 s, which **misses** the target of 2 s. The p99 was 79 to 126 ms even before the fault, and that of bystanders 167 to 237 ms.
+
+With 600 servers and 1,000 clients the drill has not reached its fault. On that cluster, at `0914225b` and with no load, a lost rack's shards were recorded as open after 2.6 s, and after 4.0 s with both leaders. Those writes were not checked.
+
+### Other faults
+
+Those that name no version are from `eca08f7b` or before, when a silent rack took 2 s to detect.
+
+| question | command | result |
+|---|---|---|
+| [What does any single fault cost?](failover-at-version-8.md) | `drill failover`, on four busy cores | 33 of the 91 cases were run. No request waited over 6.8 s, against a target of 10 s. With only two cores for a cluster, cases **missed** it by up to 17 s |
+| [What does a false alarm cost?](failover-at-version-8.md) | `drill false-alarms`, on four busy cores | No healthy server was evicted in the twelve cases. Four **missed** the target of the stall and half a second, by 0.3 to 1.6 s |
+| [Does data at rest slow a recovery?](earlier-benchmarks.md#a-cluster-that-has-lived) | `drill lifetime`, on eight full cores | Ten losses took 0.8 to 3.2 s from detection, against 0.8 and 1.0 s when empty. Three **missed** the target of 1.5 times that |
+| [How long does a coordinator take to restart](../bugs/replay-of-ten-million-entries-is-too-slow.md#the-drill-at-version-8), with 240,000 shards? | `drill coordinator-restart`, at version 8 on 24 cores | 3.0 s from a snapshot. Replaying ten million entries took 22.9 s, which **misses** the target of 15 s. On five and seven cores of a busy machine it took 39.6 and 35.4 s, which **misses** the promised 30 s too |
+| [Does one stuck operation hold up the rest](earlier-benchmarks.md#the-briefs-other-failures), with 10,000 queued behind it? | `drill stuck-lock` | Operations on other tables had a p99 of 0.25 and 0.09 s, against a target of 1 s |
+| [Does a flood of 10,000 operations on 400 tables?](closing-runs-at-version-8.md) | `drill stuck-lock --shape tiny --flooded-tables 400`, at version 8 on three full cores | Operations on other tables had a p99 of 1.8 s, against a target of 2 s. That is one run, which was stopped before its last checks |
+
+### Gets, scans and puts
+
+Each store had five servers, 100 shards and two million rows of 196 bytes, which fit in memory. One program for [HBase's API](../../docs/using/from-hbase.md) chose keys unevenly, and checked every value that it read.
+The stores [took turns](hbase-programs.md#at-version-13) on 32 cores, three times each. Refloat, at version 13, synced every write to three copies and confirmed every read with storage. Tuned HBase did neither, which is its default.
+
+    MEASURE_S=4 testing/hbase-comparison/compare
+
+| a second | Refloat | HBase | Refloat's median over HBase's |
+|---|---|---|---|
+| gets, 64 threads | 116,100; 131,600; 137,300 | 108,400; 110,500; 106,500 | 1.21 |
+| gets, one thread | 1,600; 2,560; 2,720 | 2,730; 3,050; 2,660 | **0.94** |
+| scans of 50 rows, 64 threads | 46,400; 58,300; 55,100 | 51,100; 65,900; 64,800 | **0.85** |
+| rows in scans of 10,000, 8 threads | 3,170,000; 3,800,000; 3,970,000 | 3,920,000; 3,720,000; 3,720,000 | 1.02 |
+| puts, 64 threads | 22,900; 27,100; 28,500 | 40,200; 45,500; 45,700 | **0.59** |
+| rows in batches of 1,000, 32 threads | 616,000; 725,000; 715,000 | 455,000; 516,000; 640,000 | 1.39 |
+
+**HBase is faster for a lone caller, short scans and single puts, and the aim of twice its speed is missed.**
+When HBase was made to sync, on twelve servers, it did 3,800 puts or 10,600 batched rows a second.
+
+[The comparison's README](../../testing/hbase-comparison/README.md) says what it needs. `./refloat bench ycsb` and `./refloat drill steady` measure similar work.
+
+#### Through HBase's API
+
+The same runs sent the requests through our own client too. HBase's API reached 0.98 or more of its median for every kind, and 1.04 for batches. The target is 0.9, and the worst single round had 0.80, for a lone get.
+
+#### Through a gateway
+
+Batches of 500 rows from Google's Java client reached [50, 42 and 62%](writes-at-version-8.md#the-gateways-ingest) of the rate of Refloat's own client, with the whole cluster on four cores. The target of 60% is **missed**.
+At version 7, batches of 1,000 into a table of milliseconds reached 69 to 98%.
+In [one run](../decisions/reads-third-pass.md#other-loads) on four busy cores, the gateway added 1 to 2 ms to a small call, and 64 callers reached a fifth to a third of the direct rate.
+
+    ./dev mvn -pl :refloat-gateway -am package -Dtest=GatewayCostBenchmark     # prints to clients/gateway/target/surefire-reports
+
+### Space for time series
+
+These are bytes for each point in one copy of the files, at version 6, on a made-up mix of counters, gauges and constants. The target is 3.
+
+    ./refloat drill steady --shape tiny --rows metrics --measure 40s           # the first row
+    ./dev mvn -pl :refloat-drill -am package -Dtest=FileSizeBenchmark          # the others
+
+| | once flushed | once compacted |
+|---|---|---|
+| a row for each series and hour, as in OpenTSDB | 2.5 to 2.6 | 1.8 |
+| the same with timestamps that servers pick | 5.9 | **4.4** |
+| the same with only doubles that use all their digits | 8.2 | **6.9** |
+| a row for each point | 4.5 | 2.3 |
+| 1,212 counters recorded from a Linux machine | 1.9 | 0.6 |
+
+HBase with `FAST_DIFF` and Zstandard took 4.2 bytes for rows of OpenTSDB's shape, but with other points. [The journal](../decisions/column-blocks.md) has more kinds of data.
+
+In three minutes of that drill all nodes together wrote [6.7 bytes](writes-at-version-8.md#metrics) for each byte from the client, counting logs and all copies, against a target of 8. Compaction may not have reached its steady rate.
+
+### Dashboards
+
+The table has 4.3 million points in 16 shards: 10 metrics of 200 hosts for six hours, with a row for each series and hour. One client asked one question at a time, and checked every answer.
+Each store had three servers on three cores of a busy machine, and ran three times. The stores did not take turns, so trust only factors of two or more.
+
+| median, ms | Refloat, version 7 | through a gateway | HBase with `FAST_DIFF` |
+|---|---|---|---|
+| an hour of 200 series (71,000 points) | 39 to 88 | 63 to 101 | 46 to 64 |
+| their last five minutes, chosen by time | 8 to 17 | 16 to 28 | 36 to 44 |
+| the same, chosen by qualifier | 9 to 16 | 17 to 27 | 26 to 31 |
+| six hours of one host, by a mask on keys | 5 to 9 | 12 to 19 | 4 to 6 |
+| the same, by a pattern that cannot seek | 12 to 17 | 16 to 24 | 48 to 58 |
+| a full scan | 2,130 to 2,980 | 3,820 to 6,340 | 2,640 to 3,200 |
+
+Twice HBase's speed is reached for ranges of time, ranges of qualifiers and patterns. It is **missed** for whole rows, for masks, and mostly through a gateway.
+The program behind [these runs](dashboards.md) was not kept. `./refloat drill steady --rows metrics` times similar questions.
+
+### Moves, splits and merges
+
+`./refloat drill pauses` measures how long a shard's keys wait under load. These are [three runs at version 7](../decisions/coordinator-pauses.md#handing-over-the-last-edits).
+
+| ms | move | split | merge | no operation |
+|---|---|---|---|---|
+| median | 17 to 18 | 16 to 18 | 17 to 18 | 11 to 12 |
+| p99, with a target of 50 | **144, 146, 133** | 47, **51**, 34 | 38, 44, 32 | 45, 31, 44 |
+
+### The coordinator at full size
+
+`./refloat drill fleet` puts real coordinators and a real catalog under 240,000 shards, 1,000 clients, and [600 stand-in servers that hold no data](../../docs/internals/testing.md#a-fleet-on-one-machine). Its latest runs, with 1.9 million files on 32 idle cores, [passed](fleet-at-version-12.md). They had `--files-per-shard 8 --only-rack-loss --rest 40s`.
+
+| | build | result | target |
+|---|---|---|---|
+| from a rack's loss until every server has been told which shards to open | [`f96fbb25`](fleet-at-version-12.md#the-losses) | 0.48, 0.40, 0.37 s | 0.35 s, **missed** |
+| until every client knows the new owners | the same | 0.64, 0.46, 0.44 s | |
+| until every server has been told, with `--with-leaders` | the same | 0.69, 0.62 s | 0.8 s, met |
+| until the catalog misses all of the rack's copies | the same, one run | 2.0 s | 5 s, met |
+| the p99 of a fence's first command during repair, and during a flush of every shard | the same | 12 and 39 ms | 20 ms, met and **missed** |
+| a snapshot of the table | the same, five in one run | 34 to 45 s | 30 s, **missed** |
+| splits, merges and moves a second | [before `0c425d1a`](earlier-benchmarks.md#the-fleet) | 2,685; 2,791; 2,272 | 2,000, met |
+
+### Snapshots, backups and bulk loads
+
+The whole cluster and its client shared three cores of a busy machine, at version 6 or 7 unless the row says otherwise.
+
+| command | result |
+|---|---|
+| [`snapshot create`, `table clone`](../decisions/snapshots.md#times) | Under 0.3 s for 4 shards, and 1.5 to 3.6 s for 16,000 flushed ones. Shards that needed a flush went at about 85 a second |
+| [`backup create`](../decisions/backups-in-pages.md#measured), of 1.5 GB to a folder | 1.0 to 1.2 s on 32 idle cores at version 13, with the pace lifted, which is over 80% of the disk's speed. The restore took 2.0 to 3.7 s, or 44 to 85%. On three busy cores, [the p99 of requests rose](../decisions/backups.md#later-timings) from 70 to 930 ms, or to 330 ms at 16 MiB a second |
+| [`import --bulk`](../decisions/bulk-load.md#speed-the-target-of-ten-times-is-missed), of 1 to 8 million cells | 2.4 to 3.8 times as quick as a plain `import`, which **misses** the target of ten times |
+
+### What the latest fixes cost
+
+`67bf8071` (version 8) and `05d086c6` (version 10) [took turns](cost-at-the-close.md), three times each. Later commits were not timed. These runs are shorter than those above and have other loads, so compare only within a row.
+
+    ./refloat bench ycsb --records 200000 --each 10s --only A,C                              # the first four rows
+    ./refloat drill rack-loss --shape twentieth --log-mb 512 --warm-up 30s --observe 5s     # the fifth
+
+| | version 8 | version 10 | ratio of the medians |
+|---|---|---|---|
+| gets of 1 KB a second | 47,200; 50,300; 44,200 | 46,800; 52,000; 41,500 | 0.99 |
+| their p99, ms | 7.2; 8.1; 8.4 | 8.2; 7.8; 9.1 | 1.00 |
+| puts a second | 9,200; 10,600; 10,100 | 10,700; 10,400; 10,000 | 1.03 |
+| half gets and half updates, a second | 23,700; 29,500; 29,800 | 29,300; 30,200; 27,400 | 0.99 |
+| blackout of a lost rack, s | 2.20; 1.38; 1.58 | 1.79; 1.75; 1.42 | 1.11 |
+| a second `backup create` of an unchanged table of 591 MiB, s | 1.37; 1.34; 1.39 | 2.62; 2.70; 2.58 | **1.91** |
+
+A ratio is bold where every new run was worse than every old one. The other rows vary too much to show or rule out a cost of a tenth.
+A later backup takes nearly as long as the first, because it reads and checks the files that they share. Its times include about 1.3 s that any command takes. Its second and third runs reloaded the first run's table.
+
+### On HDFS
+
+With `--shape small --storage hdfs`, a killed rack was back 3.0 and 2.6 s after detection, and a silent one after 7.2 and 7.0 s.
+[These runs](earlier-benchmarks.md#on-hdfs) are from before `0c425d1a`. Nearly all of that time was HDFS's lease recovery, which Refloat no longer uses.

@@ -22,10 +22,29 @@ The gateway's tests, run for [another change](../decisions/no-hbase-adapter.md),
 
 ## What the API costs
 
-[The benchmarks](../../docs/benchmarks.md#through-hbases-api) have the rates, at `04d260c9`. Gets, puts and scans are within 2% of the native client's medians, which is less than the runs vary.
+At `04d260c9`, gets, puts and scans were within 2% of the native client's medians, which is less than the runs vary.
 In the three rounds, the 32 processors waited for their host for 48, 2 and 18 s in the native runs, and for 54, 5 and 14 s in the others. A run took about 105 s.
 
 Batches reach 0.79, and every run was below every native one. For each processor-second of the whole machine they wrote 29,500 to 31,800 rows, against 35,600 to 41,900: about 7 microseconds more for a row.
-That was not profiled. `BatchRun` gives each row a list of steps, a plan and several futures, where the native client sends the list in one call. A path for batches of plain puts is the first thing to try.
+The cause was [waking the caller](../decisions/hbase-api.md#batches).
 
-HBase itself was not measured again, and the comparison's run on it has not been repeated since it came to share its program.
+## At version 13
+
+All four programs gave HBase's answers again, at `1b5b6807`. Spark's ten splits had 3.23 to 4.25 MB.
+
+[The benchmarks](../../docs/benchmarks.md#gets-scans-and-puts) have the rates of HBase, and of Refloat through HBase's API, on 32 cores of an AMD EPYC. Each round first ran `3f53cb44` through that API, and then the same with the changes to batches: our own client, HBase's API, and HBase.
+The processors waited for their host for 12, 1 and 1 s in the first part, which took 90 s, and for 40, 13 and 8 s in the second, which took 270 s.
+
+| a second | our own client | HBase's API at `3f53cb44` | HBase's API over our client, by the medians after the changes |
+|---|---|---|---|
+| gets, 64 threads | 129,400; 140,200; 133,600 | 114,500; 128,500; 123,200 | 0.98 |
+| gets, one thread | 2,010; 2,370; 1,920 | 1,630; 2,040; 2,340 | 1.27 |
+| scans of 50 rows | 50,500; 54,500; 53,500 | 49,600; 49,400; 51,500 | 1.03 |
+| rows in long scans | 3,510,000; 3,820,000; 4,010,000 | 3,410,000; 3,550,000; 3,430,000 | 1.00 |
+| puts | 23,800; 27,100; 24,600 | 25,600; 25,100; 27,100 | 1.10 |
+| rows in batches | 636,000; 716,000; 688,000 | 575,000; 560,000; 621,000 | 1.04 |
+
+Batches rose to 616,000, 725,000 and 715,000, which is 1.24 times the earlier median, and from 28,100-30,400 rows for each processor-second to 33,100-37,100.
+Gets and scans, whose code did not change, rose by 7 to 11% between the same runs, so some of that is noise. Ratios above 1 are noise too: the API does all that the client does.
+
+Beside HBase, the rebuilt request path shows little with one client: the ratios at version 8 were 1.32, 0.64, 0.98, 0.55 and 1.35 for gets, a lone get, short scans, puts and batches. A load of 300 clients was not run.

@@ -64,7 +64,7 @@ The independent tests of `67bf8071` ended with lists of leads: faults that they 
 | lead | outcome |
 |---|---|
 | Clients and nodes share one budget for requests | [Fixed](../bugs/clients-took-the-memory-of-nodes-calls.md) |
-| Unknown fields of a write take more heap than is counted | Untried. [Those of held questions did](../bugs/held-questions-filled-the-coordinator.md) |
+| Unknown fields of a write take more heap than is counted | Fixed. [So did those of held questions](../bugs/held-questions-filled-the-coordinator.md) |
 | A forged position shows deleted values | [Fixed](../bugs/a-forged-position-showed-deleted-values.md) |
 | A restored manifest's families and epoch have no limits | [Fixed](../bugs/restored-manifest-had-no-limits.md) |
 | A renewal's signature and start are not checked | [Fixed](../bugs/damaged-certificate-was-taken-up.md) |

@@ -20,7 +20,7 @@ No write was lost or applied twice, and no effect was misreported. Five lesser f
 ## A wrong verdict of the outside check
 
 `rows-impatient` found nine rows that no order explained. In each, a caller had given up on a change, and the row's next change in that batch had a condition that was not met. Those nine were the only rows of the run with such a pair.
-The judge takes a read as soon as it fits, and counted the unmet condition as one. That barred the change before it, which had in fact been applied. With such a step tried in every place like a write, a second run of that seed held. Nobody else has checked that edit of the judge.
+The judge takes a read as soon as it fits, and counted the unmet condition as one. That barred the change before it, which had in fact been applied. With such a step tried in every place like a write, a second run of that seed held. [Another tester has confirmed that](promises-at-the-close.md#two-changes-of-the-judges-checked).
 
 ## The gateway's dropped answers
 

@@ -30,5 +30,11 @@
       <artifactId>refloat-simulation</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.refloat</groupId>
+      <artifactId>refloat-storage</artifactId>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -20,23 +20,23 @@ import org.apache.hadoop.hbase.client.Table;
  * Has examples/FromHBase.java copy a stand-in for HBase, whose rows have one cell each. Just after
  * they were read, an application corrects one and deletes another, in both stores.
  */
-record LiveCopy(Map<String, String> rows, io.refloat.client.Table target) {
-  private static final long MILLIS = 5;
-
+record LiveCopy(Map<String, String> rows, io.refloat.client.Table target, long millis) {
   /**
    * Takes the coordinators' addresses, and a table with the family f. With "killed", the process
    * ends between its puts and its second look. With "again", the application has done its work.
+   * With "reversed" too, and the cells' timestamp is too large for microseconds.
    */
   public static void main(String[] args) throws Exception {
     try (RefloatClient refloat = RefloatClient.connect(args[0])) {
       String mode = args.length > 2 ? args[2] : "";
       var rows = new TreeMap<>(Map.of("corrected", "old", "deleted", "old", "untouched", "old"));
-      var source = new LiveCopy(rows, refloat.table(args[1]));
+      long millis = mode.equals("reversed") ? Long.MAX_VALUE - 5 : 5;
+      var source = new LiveCopy(rows, refloat.table(args[1]), millis);
       Map<String, Function<Object[], Object>> methods =
           new TreeMap<>(Map.of("getScanner", source::scan, "exists", source::exist));
       if (mode.equals("killed")) {
         methods.put("exists", LiveCopy::halt);
-      } else if (mode.equals("again")) {
+      } else if (mode.equals("again") || mode.equals("reversed")) {
         source.changeHBase();
         methods.put("getScanner", _ -> source.scanner());
       }
@@ -60,7 +60,7 @@ record LiveCopy(Map<String, String> rows, io.refloat.client.Table target) {
     changeHBase();
     target.write(
         RowChange.of("corrected")
-            .put("f", ByteString.EMPTY, MILLIS * 1_000, ByteString.copyFromUtf8("new")));
+            .put("f", ByteString.EMPTY, millis * 1_000, ByteString.copyFromUtf8("new")));
     target.write(RowChange.of("deleted").deleteRow());
     return read;
   }
@@ -78,7 +78,7 @@ record LiveCopy(Map<String, String> rows, io.refloat.client.Table target) {
   private Result resultOf(String row) {
     byte[] value = rows.get(row).getBytes(UTF_8);
     return Result.create(
-        List.of(new KeyValue(row.getBytes(UTF_8), new byte[] {'f'}, new byte[0], MILLIS, value)));
+        List.of(new KeyValue(row.getBytes(UTF_8), new byte[] {'f'}, new byte[0], millis, value)));
   }
 
   private Object exist(Object[] arguments) {

@@ -7,6 +7,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.random.RandomGenerator;
 
@@ -60,12 +61,22 @@ public interface Environment {
     return Duration.ZERO;
   }
 
+  /** What this process and its machine have used. It takes a millisecond. For display. */
+  default ResourceUse resourceUse() {
+    return ResourceUse.UNKNOWN;
+  }
+
   /**
    * A count that rises whenever the heap has been full, and now and then when it has not. Any
    * thread may then have dropped the step that it was at.
    */
   default long memoryShortages() {
     return 0;
+  }
+
+  /** Whether computing moves the clocks on. If not, work that is done only to be timed is waste. */
+  default boolean workTakesTime() {
+    return true;
   }
 
   /** How many threads can compute at once. */
@@ -76,6 +87,11 @@ public interface Environment {
   /** 1 while this process gets a processor when it wants one, and up to 10 while it is starved. */
   default double slowdown() {
     return 1;
+  }
+
+  /** How many {@linkplain #start cheap threads} could run just now, and wait for a processor. */
+  default long queuedCheapThreads() {
+    return 0;
   }
 
   /** Whether processors are so short that work which can wait should. */
@@ -126,10 +142,31 @@ public interface Environment {
     return Duration.ofNanos(nanos() - startNanos);
   }
 
+  /**
+   * The wait before the next round of a poll, which is {@code period} or up to a quarter less. The
+   * polls of one process that have the same period soon run together, and wake its threads once for
+   * all.
+   */
+  default Duration untilRound(Duration period) {
+    return period;
+  }
+
+  /** Whether the calling thread may use the JDK's timed waits, which spare waking a second one. */
+  default boolean timesItsOwnWaits() {
+    return false;
+  }
+
   /** Blocks the calling thread for {@code duration}. */
   default void sleep(Duration duration) throws InterruptedException {
-    var over = new CountDownLatch(1);
-    Alarm alarm = after(duration, over::countDown);
+    awaitAtMost(new CountDownLatch(1), duration);
+  }
+
+  private void awaitAtMost(CountDownLatch over, Duration timeout) throws InterruptedException {
+    if (timesItsOwnWaits()) {
+      var unused = over.await(TimeUnit.NANOSECONDS.convert(timeout), TimeUnit.NANOSECONDS);
+      return;
+    }
+    Alarm alarm = after(timeout, over::countDown);
     try {
       over.await();
     } finally {
@@ -142,13 +179,8 @@ public interface Environment {
       throws InterruptedException, ExecutionException, TimeoutException {
     if (!future.isDone()) {
       var over = new CountDownLatch(1);
-      Alarm alarm = after(timeout, over::countDown);
       future.whenComplete((value, failure) -> over.countDown());
-      try {
-        over.await();
-      } finally {
-        alarm.cancel();
-      }
+      awaitAtMost(over, timeout);
     }
     if (!future.isDone()) {
       throw new TimeoutException("no answer within " + timeout.toMillis() + " ms");

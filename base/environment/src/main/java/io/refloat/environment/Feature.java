@@ -50,6 +50,9 @@ public enum Feature {
   /** Comparisons with a column's value, in conditions and in reads. */
   COLUMN_TESTS(11),
 
+  /** A change that returns the timestamp that was picked for it. */
+  PICKED_TIME(12),
+
   // Clients' calls
 
   /**
@@ -57,7 +60,46 @@ public enum Feature {
    */
   LEARNED_COORDINATORS(11),
 
-  // The cluster's time
+  // Admission
+
+  /** A scan that names its caller, and says how long it has waited. */
+  SCAN_ORIGINS(12),
+
+  /** The calls by which a coordinator finds out whether a server is slow. */
+  EXAMINATIONS(12),
+
+  // Tenants' limits
+
+  /** Rules for tenants, and format 19 of the coordinator's snapshot, which has them. */
+  TENANT_RULES(13),
+
+  // Grants
+
+  // Reports of usage
+
+  /** Servers tell the coordinator what callers use of them. */
+  USAGE_REPORTS(13),
+
+  // The log and its lanes
+
+  /** Bare connections to file nodes, for a log's appends and confirmations. */
+  LANES(12),
+
+  // Assignment and takeover
+
+  // Checkpoints and heirs
+
+  // The catalog
+
+  /** One command of the catalog that commits, deletes and moves many files. */
+  BATCHES_OF_FILES(12),
+
+  // Snapshots
+  /** Snapshots whose parts lie in storage, and format 18 of the coordinator's own snapshot. */
+  SNAPSHOT_MANIFESTS(12),
+
+  /** A large table is cloned and removed a slice of its shards at a time. */
+  TABLES_IN_SLICES(13),
 
   // Files, garbage and room
 
@@ -66,6 +108,17 @@ public enum Feature {
 
   /** A drop that may have no room for its undo flushes before its commit. */
   FLUSH_BEFORE_DROP(11),
+
+  /** Every heir finds the locators of a dead server's files through its manifest. */
+  FILES_IN_MANIFEST(12),
+
+  // Recovery
+
+  /** Calls to many servers of a rack that one of them passes on, and opens that are packed. */
+  RELAYED_WAVES(12),
+
+  /** Closes that leave their unflushed edits in one file of runs for many shards. */
+  CLOSING_CHECKPOINTS(13),
 
   // Lost data and fences
 
@@ -78,8 +131,16 @@ public enum Feature {
   /** The catalog's refusal to retire a zone, also beside file nodes that have none. */
   RETIREMENT_KEEPS_NAMED_ZONES(11),
 
-// Backups
-;
+  // Backups
+  /** A backup's manifest has the digest that the place keeps of each file. */
+  DIGESTS_IN_BACKUPS(12),
+
+  /** A large backup's manifest is in pages, and each backup's header names its base. */
+  PAGED_BACKUPS(13),
+
+  /** Schedules of backups, in the coordinator's log and snapshot. */
+  BACKUP_SCHEDULES(13),
+  ;
 
   private final int since;
 

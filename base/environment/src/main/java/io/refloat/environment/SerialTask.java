@@ -21,13 +21,23 @@ public final class SerialTask {
     this.step = step;
   }
 
-  /**
-   * Sees to it that a run begins after this call. Many calls may share one. Each goes to the
-   * executor, so that none waits for the turn of another caller's busy thread.
-   */
+  /** Sees to it that a run begins after this call. Many calls may share one. */
   public void schedule() {
-    wanted.set(true);
-    executor.execute(attempt);
+    if (!wanted.get() && !wanted.getAndSet(true)) {
+      queue();
+    }
+  }
+
+  private void queue() {
+    boolean isQueued = false;
+    try {
+      executor.execute(attempt);
+      isQueued = true;
+    } finally {
+      if (!isQueued) {
+        wanted.set(false); // or after a full heap no later call would try again
+      }
+    }
   }
 
   /** Whether the caller is within the step. */
@@ -46,7 +56,7 @@ public final class SerialTask {
     } finally {
       runner.set(null);
       if (wanted.get()) {
-        executor.execute(attempt);
+        queue();
       }
     }
   }

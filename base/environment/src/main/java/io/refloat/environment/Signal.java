@@ -2,6 +2,7 @@ package io.refloat.environment;
 
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
@@ -45,6 +46,12 @@ public final class Signal {
   public boolean await(Duration timeout) throws InterruptedException {
     if (raised.get()) {
       await();
+      return called.getAndSet(false);
+    }
+    if (environment.timesItsOwnWaits()) {
+      if (wakeUps.tryAcquire(TimeUnit.NANOSECONDS.convert(timeout), TimeUnit.NANOSECONDS)) {
+        raised.getAndSet(false);
+      }
       return called.getAndSet(false);
     }
     Environment.Alarm alarm = environment.after(timeout, this::wake);

@@ -18,6 +18,11 @@ public record StragglerRule(Duration grace) {
     return (takenNanos - grace.toNanos()) / TIMES_THE_USUAL > usualNanos;
   }
 
+  /** The time after which such work is {@linkplain #isLate late}. */
+  public Duration limitFor(long usualNanos) {
+    return grace.plusNanos(TIMES_THE_USUAL * usualNanos);
+  }
+
   /** Of two in the middle the lower, so that half of the peers can be slow. 0 if there is none. */
   public static long median(LongStream values) {
     long[] sorted = values.sorted().toArray();

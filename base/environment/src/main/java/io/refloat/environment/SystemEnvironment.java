@@ -21,9 +21,13 @@ import org.slf4j.LoggerFactory;
 final class SystemEnvironment implements Environment {
   private static final int SECONDS_UNTIL_LOST = 3;
 
+  /** Rounds count from here, so that the processes of one machine do not all wake together. */
+  private static final long STARTED_NANOS = System.nanoTime();
+
   private static final long MACHINE = bootId();
   private static final SleepMeter SLEEP = SleepMeter.ofThisKernel();
   private static final MemoryShortages SHORTAGES = new MemoryShortages();
+  private static final ResourceMeter RESOURCES = new ResourceMeter();
   private static final CpuPressure PRESSURE = new CpuPressure(System.nanoTime());
 
   static final SystemEnvironment INSTANCE = new SystemEnvironment(Metrics.NONE, Runnable::run);
@@ -71,8 +75,18 @@ final class SystemEnvironment implements Environment {
   }
 
   @Override
+  public ResourceUse resourceUse() {
+    return RESOURCES.read();
+  }
+
+  @Override
   public long memoryShortages() {
     return SHORTAGES.count();
+  }
+
+  @Override
+  public long queuedCheapThreads() {
+    return CheapThreadQueue.LENGTH.getAsLong();
   }
 
   @Override
@@ -88,6 +102,19 @@ final class SystemEnvironment implements Environment {
   @Override
   public Alarm after(Duration delay, Runnable action) {
     return alarms.add(TimeUnit.NANOSECONDS.convert(delay), () -> runLoudly(action));
+  }
+
+  @Override
+  public Duration untilRound(Duration period) {
+    long nanos = period.toNanos();
+    long sinceRound = Math.floorMod(System.nanoTime() - STARTED_NANOS, nanos);
+    return Duration.ofNanos(nanos - Math.min(sinceRound, nanos / 4));
+  }
+
+  /** A virtual thread's timed wait needs a second thread anyway, and ours takes no lock. */
+  @Override
+  public boolean timesItsOwnWaits() {
+    return Thread.currentThread().getClass() == Thread.class;
   }
 
   @Override

@@ -1,16 +1,44 @@
 package io.refloat.environment;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class SerialTaskTest {
   private static final int CALLS = 100_000;
+
+  @Test
+  void callsShareOneTaskAndOneThatWasRefusedIsMadeAgain() {
+    var queued = new ArrayDeque<Runnable>();
+    var isFull = new AtomicBoolean(true);
+    var runs = new AtomicInteger();
+    Executor executor =
+        attempt -> {
+          if (isFull.getAndSet(false)) {
+            throw new RejectedExecutionException();
+          }
+          queued.add(attempt);
+        };
+    var task = new SerialTask(executor, runs::incrementAndGet);
+
+    assertThatThrownBy(task::schedule).isInstanceOf(RejectedExecutionException.class);
+    task.schedule();
+    task.schedule();
+
+    assertThat(queued).hasSize(1);
+    queued.remove().run();
+    assertThat(runs).hasValue(1);
+  }
 
   @Test
   void runsNeverOverlapAndOneFollowsTheLastCall() {

@@ -16,6 +16,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.refloat.environment.Metrics;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleSupplier;
@@ -41,10 +42,14 @@ public final class PrometheusMetrics implements Metrics {
   private boolean watchesJvm;
 
   public PrometheusMetrics() {
+    // Micrometer's own limit counts every series that there has ever been.
+    Set<Meter.Id> present = ConcurrentHashMap.newKeySet();
     registry
         .config()
         .meterFilter(new Prefix())
-        .meterFilter(MeterFilter.maximumAllowableMetrics(MOST_METERS));
+        .meterFilter(MeterFilter.deny(id -> present.size() >= MOST_METERS && !present.contains(id)))
+        .onMeterAdded(meter -> present.add(meter.getId()))
+        .onMeterRemoved(meter -> present.remove(meter.getId()));
   }
 
   @Override

@@ -68,6 +68,16 @@ class HttpPortTest {
   }
 
   @Test
+  void seriesThatHaveEndedLeaveRoomForNewOnes() {
+    for (int i = 0; i < 2 * PrometheusMetrics.MOST_METERS; i++) {
+      metrics.gauge("refloat_passing", "Passing.", () -> 1, "id", "" + i).remove();
+    }
+    metrics.gauge("refloat_passing", "Passing.", () -> 1, "id", "last");
+
+    assertThat(metrics.scrape()).contains("refloat_passing{id=\"last\"}");
+  }
+
+  @Test
   void aNodeIsAliveAtOnceButReadyOnlyWhenItsRoleSaysSo() throws IOException {
     assertThat(get("/health")).startsWith("HTTP/1.1 200");
     assertThat(get("/ready")).startsWith("HTTP/1.1 503");

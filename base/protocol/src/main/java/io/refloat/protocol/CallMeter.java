@@ -15,16 +15,16 @@ final class CallMeter<Q, R> implements Function<Q, CompletableFuture<R>> {
   /** Made at the first call: most methods of a standby or a follower are never called. */
   private volatile Metrics.@Nullable Timer timer;
 
-  private CallMeter(Routes.Route<Q, R> route, Metrics metrics) {
+  CallMeter(Routes.Route<Q, R> route, Metrics metrics) {
     String name = route.method().getFullMethodName();
     this.route = route;
     this.metrics = metrics;
     this.method = name.substring(name.lastIndexOf('.') + 1);
   }
 
-  static <Q, R> Routes.Route<Q, R> around(Routes.Route<Q, R> route, Metrics metrics) {
-    return new Routes.Route<>(
-        route.method(), route.arrivingBytes(), route.hasRoom(), new CallMeter<>(route, metrics));
+  /** The route with its calls counted. Whoever calls the plain one tells {@link #ended} itself. */
+  Routes.Route<Q, R> metered() {
+    return new Routes.Route<>(route.method(), route.arrivingBytes(), route.hasRoom(), this);
   }
 
   @Override
@@ -35,7 +35,7 @@ final class CallMeter<Q, R> implements Function<Q, CompletableFuture<R>> {
     return reply;
   }
 
-  private void ended(long nanos, @Nullable Throwable failure) {
+  void ended(long nanos, @Nullable Throwable failure) {
     Metrics.Timer known = timer;
     if (known == null) {
       String help = "How long calls took to answer. Some are held on purpose until there is news.";

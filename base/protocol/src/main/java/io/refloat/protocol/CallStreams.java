@@ -30,10 +30,7 @@ final class CallStreams {
 
   /** Small calls for which clients' requests wait. */
   private static final Set<String> AWAITED =
-      Set.of(
-          "refloat.files.Copies/Confirm",
-          "refloat.files.Copies/AppendOne",
-          "refloat.control.Hosting/Witness");
+      Set.of("refloat.files.Copies/Confirm", "refloat.control.Hosting/Witness");
 
   private static final Set<String> READS_OF_ROWS =
       Set.of(DataGrpc.SERVICE_NAME + "/Read", DataGrpc.SERVICE_NAME + "/Scan");
@@ -49,16 +46,8 @@ final class CallStreams {
   static boolean mayShare(MethodDescriptor<?, ?> method) {
     return isOfClients(method)
         || CEASELESS.contains(method.getFullMethodName())
-        || mayUseClientsLoops(method)
+        || AWAITED.contains(method.getFullMethodName())
         || READS_OF_BLOCKS.equals(method.getFullMethodName());
-  }
-
-  /**
-   * Whether it may use {@link LoopConnections}. An append that waits behind clients there is
-   * repeated on its own stream.
-   */
-  static boolean mayUseClientsLoops(MethodDescriptor<?, ?> method) {
-    return AWAITED.contains(method.getFullMethodName());
   }
 
   static boolean isOfClients(MethodDescriptor<?, ?> method) {

@@ -47,6 +47,7 @@ final class CallerLoop extends AbstractScheduledEventExecutor implements IoEvent
   private final IoEventLoopGroup group;
   private final Executor threads;
   private final IoHandler io;
+  private final PatientTicks ticks;
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean started = new AtomicBoolean();
 
@@ -78,6 +79,7 @@ final class CallerLoop extends AbstractScheduledEventExecutor implements IoEvent
     this.group = group;
     this.threads = threads;
     io = handlers.newHandler(this);
+    ticks = new PatientTicks(this, io);
   }
 
   @Override
@@ -86,15 +88,29 @@ final class CallerLoop extends AbstractScheduledEventExecutor implements IoEvent
     if (inEventLoop()) {
       return;
     }
-    if (!started.get() && started.compareAndSet(false, true)) {
-      threads.execute(this::runUnlessLent);
-    }
+    startOnce();
     BlockingCaller caller = BlockingCaller.current();
     Streak before = streak;
     Streak now = caller == null ? Streak.NONE : before.plus(caller);
     streak = now;
     if (caller == null || now.length < STREAK || !before.isRecent() || !caller.willRun(this)) {
       takeBack();
+    }
+  }
+
+  /** For work on patient writes, which may wait for a tick. It ends a loan, as any other does. */
+  void executeSoon(Runnable task) {
+    boolean isFound = ticks.add(task);
+    if (!inEventLoop() && (!isFound || lent || streak.caller != null)) {
+      startOnce();
+      streak = Streak.NONE;
+      takeBack();
+    }
+  }
+
+  private void startOnce() {
+    if (!started.get() && started.compareAndSet(false, true)) {
+      threads.execute(this::runUnlessLent);
     }
   }
 
@@ -108,7 +124,10 @@ final class CallerLoop extends AbstractScheduledEventExecutor implements IoEvent
       PollingIoHandler.await(answer.handle((value, failure) -> true)); // which keeps no row alive
       runWhile(() -> lent && !answer.isDone());
     } finally {
-      if (!answer.isDone() || !tasks.isEmpty() || streak.length < STREAK) {
+      if (!answer.isDone()
+          || !tasks.isEmpty()
+          || ticks.nanosUntilDue() < Long.MAX_VALUE
+          || streak.length < STREAK) {
         takeBack();
       }
     }
@@ -165,6 +184,11 @@ final class CallerLoop extends AbstractScheduledEventExecutor implements IoEvent
     for (int i = 0; i < TASKS_BETWEEN_READS && !tasks.isEmpty(); i++) {
       safeExecute(tasks.remove());
     }
+    ticks.runWhatIsDue(CallerLoop::runSafely);
+  }
+
+  private static void runSafely(Runnable task) {
+    safeExecute(task);
   }
 
   private final class Turns implements IoHandlerContext {
@@ -176,7 +200,10 @@ final class CallerLoop extends AbstractScheduledEventExecutor implements IoEvent
 
     @Override
     public boolean canBlock() {
-      return tasks.isEmpty() && !hasScheduledTasks() && wanted.getAsBoolean();
+      return tasks.isEmpty()
+          && !hasScheduledTasks()
+          && ticks.nanosUntilDue() > 0
+          && wanted.getAsBoolean();
     }
 
     @Override
@@ -187,7 +214,13 @@ final class CallerLoop extends AbstractScheduledEventExecutor implements IoEvent
 
     @Override
     public long deadlineNanos() {
-      return nextScheduledTaskDeadlineNanos();
+      long scheduled = nextScheduledTaskDeadlineNanos();
+      long untilTick = ticks.nanosUntilDue();
+      if (untilTick == Long.MAX_VALUE) {
+        return scheduled;
+      }
+      long tick = ticker().nanoTime() + untilTick;
+      return scheduled < 0 ? tick : Math.min(scheduled, tick);
     }
   }
 
@@ -215,10 +248,10 @@ final class CallerLoop extends AbstractScheduledEventExecutor implements IoEvent
   @Override
   public Future<IoRegistration> register(IoHandle handle) {
     if (!inEventLoop()) {
-      return submit(() -> io.register(handle));
+      return submit(() -> ticks.register(handle));
     }
     try {
-      return newSucceededFuture(io.register(handle));
+      return newSucceededFuture(ticks.register(handle));
     } catch (Exception e) {
       return newFailedFuture(e);
     }

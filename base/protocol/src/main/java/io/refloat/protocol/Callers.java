@@ -12,47 +12,40 @@ import io.refloat.protocol.security.AccessControl;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** What a handler can learn of the caller whose call its thread has just been handed. */
 public final class Callers {
-  private static final Context.Key<Attributes> CONNECTION = Context.key("connection");
+  private static final Context.Key<Peer> PEER = Context.key("peer");
   private static final Context.Key<Duration> UPLOAD =
       Context.keyWithDefault("upload", Duration.ZERO);
 
-  /** Lets handlers {@link #identify} their callers. */
+  /**
+   * On a stream that calls share: gives a context that ends with the call that is being handled.
+   */
+  static final Context.Key<Supplier<Context>> OF_SHARED_CALL = Context.key("shared call");
+
+  /** Lets handlers know their {@link #current} callers. */
   static final ServerInterceptor NOTING =
       new ServerInterceptor() {
         @Override
         public <Q, R> ServerCall.Listener<Q> interceptCall(
             ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
           return Contexts.interceptCall(
-              Context.current().withValue(CONNECTION, call.getAttributes()), call, headers, next);
+              Context.current().withValue(PEER, new Peer(call.getAttributes())),
+              call,
+              headers,
+              next);
         }
       };
 
   private Callers() {}
 
-  /**
-   * Gives the caller's certificate, if any, and address, on any thread. That costs nothing until it
-   * is asked.
-   */
-  public static Supplier<String> identify() {
-    Context call = Context.current();
-    return () -> {
-      Attributes connection = CONNECTION.get(call);
-      return connection == null ? "an unknown caller" : AccessControl.describePeerOf(connection);
-    };
-  }
-
-  /**
-   * Equal for the calls of one connection. Only the real network tells: otherwise none is equal.
-   */
-  public static Object connection() {
-    Attributes connection = CONNECTION.get();
-    Object address = connection == null ? null : connection.get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR);
-    return address == null ? new Object() : address;
+  /** The result may be kept, and asked on any thread. Only the real network knows of any. */
+  public static Peer current() {
+    Peer peer = PEER.get();
+    return peer != null ? peer : new Peer(Attributes.EMPTY);
   }
 
   /**
@@ -73,24 +66,54 @@ public final class Callers {
     T of(int connection, int machine, int holder);
   }
 
-  /** For keeping track of very many callers. Only the real network tells: otherwise all are 0. */
-  public static <T> T hashed(Hashes<T> result) {
-    return connection() instanceof InetSocketAddress from
-        ? result.of(
-            Objects.hash(from.getPort() * 0x9E3779B97F4A7C15L, from.getAddress()),
-            Objects.hashCode(from.getAddress()),
-            AccessControl.caller().map(it -> it.name().hashCode()).orElse(0))
-        : result.of(0, 0, 0);
-  }
+  /** The other end of a call's connection. All the calls of a stream have the same one. */
+  public static final class Peer {
+    private record Hashed(int connection, int machine, int holder) {}
 
-  /**
-   * Says on any thread whether the caller's connection keeps its {@link ReplyPace}. Only the real
-   * network tells: otherwise it does not.
-   */
-  public static BooleanSupplier keepsPace() {
-    Attributes connection = CONNECTION.get();
-    ReplyPace pace = connection == null ? null : connection.get(ReplyPace.OF_CONNECTION);
-    return () -> pace != null && pace.isKept();
+    private final Attributes attributes;
+    private volatile @Nullable Hashed hashed;
+
+    private Peer(Attributes attributes) {
+      this.attributes = attributes;
+    }
+
+    /** Its certificate, if any, and its address. */
+    public String describe() {
+      return attributes.equals(Attributes.EMPTY)
+          ? "an unknown caller"
+          : AccessControl.describePeerOf(attributes);
+    }
+
+    /** Equal for the calls of one connection. */
+    public Object connection() {
+      Object address = attributes.get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR);
+      return address == null ? this : address;
+    }
+
+    /** Whether it keeps its {@link ReplyPace}. */
+    public boolean keepsPace() {
+      ReplyPace pace = attributes.get(ReplyPace.OF_CONNECTION);
+      return pace != null && pace.isKept();
+    }
+
+    /** For keeping track of very many callers. All are 0 for an unknown one. */
+    public <T> T hashed(Hashes<T> result) {
+      Hashed known = hashed;
+      if (known == null) {
+        known = hash();
+        hashed = known;
+      }
+      return result.of(known.connection, known.machine, known.holder);
+    }
+
+    private Hashed hash() {
+      return connection() instanceof InetSocketAddress from
+          ? new Hashed(
+              Objects.hash(from.getPort() * 0x9E3779B97F4A7C15L, from.getAddress()),
+              Objects.hashCode(from.getAddress()),
+              AccessControl.peerOf(attributes).map(it -> it.name().hashCode()).orElse(0))
+          : new Hashed(0, 0, 0);
+    }
   }
 
   /**
@@ -99,6 +122,8 @@ public final class Callers {
    * network tells, so the handler still needs a time limit.
    */
   public static void whenGone(Runnable letGo) {
-    Context.current().addListener(ended -> letGo.run(), Runnable::run);
+    Supplier<Context> shared = OF_SHARED_CALL.get();
+    (shared != null ? shared.get() : Context.current())
+        .addListener(ended -> letGo.run(), Runnable::run);
   }
 }

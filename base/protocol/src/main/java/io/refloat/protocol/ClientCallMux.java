@@ -1,158 +1,281 @@
 package io.refloat.protocol;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import com.google.protobuf.ByteString;
+import io.grpc.CallOptions;
 import io.grpc.ClientCall;
-import io.grpc.Deadline;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.refloat.environment.Environment;
+import io.refloat.environment.Reminder;
+import io.refloat.environment.RetryPatience;
 import io.refloat.protocol.calls.Answered;
 import io.refloat.protocol.calls.Asked;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The caller's end of a stream that calls share. The stream has a deadline like any call, somewhat
- * later than its first call's, and takes further calls only while that leaves them their whole
- * timeout. So no call needs a timer, and gRPC frees whatever waits at either end for a silent peer.
+ * The caller's end of a stream that calls share. It stands for minutes, and one alarm times all its
+ * calls out. After a timeout it takes no more, and is cancelled once it has none, so that gRPC
+ * frees whatever waits at either end for a silent peer. See journal/decisions/standing-streams.md.
  */
-final class ClientCallMux extends ClientCall.Listener<Answered> implements CallFrames.Receiver {
+final class ClientCallMux extends ClientCall.Listener<Answered>
+    implements CallFrames.Receiver, StandingStream {
   /**
-   * A timeout may be longer by one part in this many, which is also how long a stream takes calls.
-   * With hundreds of servers, a client makes only a few calls a second on each stream.
+   * A stream takes calls for between this and twice this. It has a deadline at all so that a port
+   * lets go of the streams of a machine that has vanished.
    */
+  private static final Duration LIFE = Duration.ofMinutes(5);
+
+  /** One that is not used for so long ends, since a port closes idle connections first. */
+  private static final long IDLE_NANOS = Duration.ofMinutes(1).toNanos();
+
+  /** A timeout may be longer by one part in this many, so that one ring ends many calls. */
   private static final int LEEWAY = 2;
 
-  /** Starved nodes call each other so seldom that each call would have a stream of its own. */
+  /** Between starved nodes the leeway grows up to so many times. */
   private static final int MOST_STRETCH = 3;
 
+  private static final Status SILENCE =
+      Status.DEADLINE_EXCEEDED.withDescription("no reply, and no progress");
+
+  private final Environment environment = Environment.system();
+  private final PeerCalls peer;
+  private final boolean isOfClients;
+  private final long token = environment.random().nextLong();
+  private final long endNanos;
+  private final Map<Long, Question> unanswered = new ConcurrentHashMap<>(2);
+  private final Reminder alarm = new Reminder(environment, this::look);
   private final ClientCall<Asked, Answered> call;
-  private final Deadline deadline;
-  private final long token = Environment.system().random().nextLong();
-  private final Map<Long, CallFrames.Receiver> streams;
-  private final Runnable onFrame;
-  private final Map<Long, CompletableFuture<ByteString>> unanswered = new ConcurrentHashMap<>();
+  private volatile BooleanSupplier headersAreTrue = () -> true;
+  private volatile AtomicInteger openCalls = new AtomicInteger();
+  private volatile boolean hasTimedOut;
 
   // Guarded by this, as is sending.
   private long asked;
+  private long askedNanos;
   private boolean retired;
   private @Nullable CallFrames frames;
   private @Nullable Status failure;
 
-  private ClientCallMux(
-      ClientCall<Asked, Answered> call,
-      Deadline deadline,
-      Map<Long, CallFrames.Receiver> streams,
-      Runnable onFrame) {
-    this.streams = streams;
-    this.onFrame = onFrame;
-    this.call = call;
-    this.deadline = deadline;
+  private static final class Question extends CompletableFuture<ByteString> {
+    final long askedNanos;
+    final long usualNanos;
+    final long longestNanos;
+    final AtomicBoolean isCounted = new AtomicBoolean(true);
+
+    Question(long askedNanos, RetryPatience patience) {
+      this.askedNanos = askedNanos;
+      usualNanos = NANOSECONDS.convert(patience.usual());
+      longestNanos = NANOSECONDS.convert(patience.longest());
+    }
+
+    /** Past its usual time it is kept while large messages make progress. */
+    long nanosLeft(long nowNanos, long progressNanos) {
+      long still = Math.min(nowNanos - askedNanos, nowNanos - progressNanos);
+      return Math.min(usualNanos - still, longestNanos - (nowNanos - askedNanos));
+    }
   }
 
-  /** The deadline of a stream that is opened now for calls with this timeout. */
-  static Deadline deadlineFor(MethodDescriptor<?, ?> method, Duration timeout) {
-    return Deadline.after(withLeeway(method, timeout), TimeUnit.NANOSECONDS);
+  private ClientCallMux(PeerCalls peer, MethodDescriptor<?, ?> method, Duration longest) {
+    this.peer = peer;
+    isOfClients = CallStreams.isOfClients(method);
+    Duration lasts = longest.plus(LIFE).plusNanos(environment.random().nextLong(LIFE.toNanos()));
+    endNanos = environment.nanos() + NANOSECONDS.convert(lasts);
+    CallOptions options = CallOptions.DEFAULT.withDeadlineAfter(lasts).withOption(OPTION, this);
+    call = peer.newCall(CallStreams.twinOf(method), options);
   }
 
-  /**
-   * Starts {@code call}, which lasts until {@code deadline} at least, and is among {@code streams}
-   * until it ends.
-   */
-  static ClientCallMux open(
-      ClientCall<Asked, Answered> call,
-      Deadline deadline,
-      Map<Long, CallFrames.Receiver> streams,
-      Runnable onFrame) {
-    var stream = new ClientCallMux(call, deadline, streams, onFrame);
+  /** Starts a stream that has time for a call of {@code longest}. */
+  static ClientCallMux open(PeerCalls peer, MethodDescriptor<?, ?> method, Duration longest) {
+    var stream = new ClientCallMux(peer, method, longest);
     var headers = new Metadata();
     headers.put(CallFrames.TOKEN, Long.toString(stream.token));
-    streams.put(stream.token, stream);
-    call.start(stream, headers);
-    call.request(Integer.MAX_VALUE);
+    peer.streams.put(stream.token, stream);
+    stream.call.start(stream, headers);
+    stream.call.request(Integer.MAX_VALUE);
     return stream;
   }
 
   /** Like {@link #ask}, but gives null, and sends nothing, if the call needs another stream. */
   synchronized @Nullable CompletableFuture<ByteString> tryAsk(
-      MethodDescriptor<?, ?> method, ByteString request, Duration timeout) {
-    long left = deadline.timeRemaining(TimeUnit.NANOSECONDS);
-    boolean suits = left >= timeout.toNanos() && left <= withLeeway(method, timeout);
-    return suits && !retired && failure == null ? ask(request) : null;
+      ByteString request, RetryPatience patience) {
+    var question = new Question(environment.nanos(), patience);
+    boolean suits =
+        !retired
+            && !hasTimedOut
+            && failure == null
+            && question.longestNanos <= endNanos - question.askedNanos
+            && (frames == null || !frames.isEnding())
+            && headersAreTrue.getAsBoolean();
+    return suits ? send(question, request) : null;
   }
 
-  /** Sends a request. Not for a stream that has been retired. */
-  synchronized CompletableFuture<ByteString> ask(ByteString request) {
-    if (failure != null) {
-      return CompletableFuture.failedFuture(failure.asRuntimeException());
-    }
-    var reply = new CompletableFuture<ByteString>();
-    unanswered.put(++asked, reply);
+  /** Sends the first request. */
+  synchronized CompletableFuture<ByteString> ask(ByteString request, RetryPatience patience) {
+    return failure != null
+        ? CompletableFuture.failedFuture(failure.asRuntimeException())
+        : send(new Question(environment.nanos(), patience), request);
+  }
+
+  private Question send(Question question, ByteString request) {
+    askedNanos = question.askedNanos;
+    lookWithin(withLeeway(question.usualNanos, question), askedNanos);
+    unanswered.put(++asked, question);
+    openCalls.incrementAndGet();
     if (frames == null || !frames.trySend(token, asked, request)) {
       call.sendMessage(Asked.newBuilder().setNumber(asked).setRequest(request).build());
     }
-    return reply;
+    return question;
   }
 
-  /** Takes no more calls, and ends once those that it has are answered. Called at most once. */
+  /** Takes no more calls, and ends once those that it has are answered. */
   synchronized void retire() {
+    if (retired || failure != null) {
+      return;
+    }
     retired = true;
     if (frames == null) {
-      call.halfClose();
+      halfClose();
     } else {
-      frames.afterSending(call::halfClose);
+      frames.afterSending(this::halfClose);
+    }
+  }
+
+  private synchronized void halfClose() {
+    if (failure == null) {
+      call.halfClose();
     }
   }
 
   @Override
+  public void countCallsIn(AtomicInteger openCalls) {
+    this.openCalls = openCalls;
+  }
+
+  @Override
+  public void standsWhile(BooleanSupplier headersAreTrue) {
+    this.headersAreTrue = headersAreTrue;
+  }
+
+  @Override
   public void onFrame(CallFrames via, long number, ByteString message) {
-    onFrame.run();
-    CompletableFuture<ByteString> reply = unanswered.remove(number);
-    if (reply != null) {
-      reply.complete(message);
-    } else if (number == CallFrames.OFFER) {
+    peer.onFrame.run();
+    if (number == CallFrames.OFFER) {
       synchronized (this) {
         frames = via;
       }
+      return;
+    }
+    Question question = take(number);
+    if (question != null) {
+      question.complete(message);
     }
   }
 
   @Override
   public void onMessage(Answered answer) {
-    CompletableFuture<ByteString> reply = unanswered.remove(answer.getNumber());
-    if (reply == null) {
+    Question question = take(answer.getNumber());
+    if (question == null) {
       return;
     }
     if (answer.getCode() == Status.Code.OK.value()) {
-      reply.complete(answer.getReply());
+      question.complete(answer.getReply());
     } else {
       Status status =
           Status.fromCodeValue(answer.getCode()).withDescription(answer.getDescription());
-      reply.completeExceptionally(status.asRuntimeException());
+      question.completeExceptionally(status.asRuntimeException());
     }
   }
 
   /** A stream that never connected has carried nothing, so its failure is true of every call. */
   @Override
   public void onClose(Status status, Metadata trailers) {
-    streams.remove(token);
+    peer.streams.remove(token);
     Status why = GrpcNetwork.failureOf(status);
+    if (why.getCause() != null && Network.neverSent(why.getCause())) {
+      peer.hasFailed = true;
+    }
     synchronized (this) {
       failure = why;
     }
-    unanswered.values().forEach(reply -> reply.completeExceptionally(why.asRuntimeException()));
-    unanswered.clear();
+    alarm.cancel();
+    if (!unanswered.isEmpty()) {
+      RuntimeException ofAll = why.asRuntimeException();
+      unanswered.values().forEach(question -> question.completeExceptionally(ofAll));
+      unanswered.keySet().forEach(this::take);
+    }
   }
 
-  private static long withLeeway(MethodDescriptor<?, ?> method, Duration timeout) {
-    long leeway = timeout.toNanos() / LEEWAY;
-    long stretch = Math.min((long) Environment.system().slowdown(), MOST_STRETCH);
-    return timeout.toNanos()
-        + (stretch == 1 || CallStreams.isOfClients(method) ? leeway : stretch * leeway);
+  private @Nullable Question take(long number) {
+    Question question = unanswered.remove(number);
+    if (question != null) {
+      uncount(question);
+    }
+    return question;
+  }
+
+  /** See {@link Network#disregardCallsTo}. */
+  void disregardCalls() {
+    unanswered.values().forEach(this::uncount);
+  }
+
+  private void uncount(Question question) {
+    if (question.isCounted.getAndSet(false)) {
+      openCalls.decrementAndGet();
+    }
+  }
+
+  private void look() {
+    long now = environment.nanos();
+    timeOut(now);
+    if (isDoneWith(now)) {
+      call.cancel("no call needs this stream", null);
+    }
+  }
+
+  private void timeOut(long now) {
+    RuntimeException ofAll = null;
+    for (Map.Entry<Long, Question> entry : unanswered.entrySet()) {
+      if (entry.getValue().nanosLeft(now, peer.progressNanos()) <= 0) {
+        hasTimedOut = true;
+        ofAll = ofAll != null ? ofAll : SILENCE.asRuntimeException();
+        entry.getValue().completeExceptionally(ofAll);
+        take(entry.getKey());
+      }
+    }
+  }
+
+  /** If it is not, sets the next alarm. Under the lock, so that no new call is left without one. */
+  private synchronized boolean isDoneWith(long now) {
+    long idleLeft = IDLE_NANOS - (now - askedNanos);
+    if (failure == null && unanswered.isEmpty() && (hasTimedOut || idleLeft <= 0)) {
+      failure = Status.CANCELLED;
+      return true;
+    }
+    long next = unanswered.isEmpty() ? idleLeft : IDLE_NANOS;
+    for (Question question : unanswered.values()) {
+      next = Math.min(next, withLeeway(question.nanosLeft(now, peer.progressNanos()), question));
+    }
+    lookWithin(next, now);
+    return false;
+  }
+
+  private void lookWithin(long nanos, long nowNanos) {
+    alarm.setBy(nowNanos + Math.min(nanos, IDLE_NANOS), nowNanos);
+  }
+
+  private long withLeeway(long nanos, Question question) {
+    long stretch = isOfClients ? 1 : Math.min((long) environment.slowdown(), MOST_STRETCH);
+    return Math.min(nanos, IDLE_NANOS)
+        + stretch * (Math.min(question.usualNanos, IDLE_NANOS) / LEEWAY);
   }
 }

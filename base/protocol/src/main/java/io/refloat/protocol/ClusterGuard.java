@@ -14,7 +14,11 @@ import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.Status;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.VersionGate;
+import io.refloat.protocol.greeting.LaneGreeting;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -65,9 +69,7 @@ final class ClusterGuard implements ServerInterceptor {
       ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
     long callers = idIn(headers, headers.containsKey(VERSIONS) ? VERSIONED_CLUSTER : CLUSTER);
     long own = binding.id();
-    if (callers == ClusterBinding.UNKNOWN
-        || callers == own
-        || (own == ClusterBinding.UNKNOWN && !closedUntilBound)) {
+    if (mayCall(callers, own)) {
       return PeerVersion.of(version)
           .objectionTo(
               PeerVersion.parse(headers.get(VERSIONS)),
@@ -92,10 +94,53 @@ final class ClusterGuard implements ServerInterceptor {
         trailers);
   }
 
+  private boolean mayCall(long callers, long own) {
+    return callers == ClusterBinding.UNKNOWN
+        || callers == own
+        || (own == ClusterBinding.UNKNOWN && !closedUntilBound);
+  }
+
+  /** What a lane says in place of the headers. */
+  LaneGreeting greetingFor(String method) {
+    return LaneGreeting.newBuilder()
+        .setMethod(method)
+        .setCluster(binding.id())
+        .setVersions(PeerVersion.of(version).toHeader())
+        .build();
+  }
+
+  boolean admits(LaneGreeting lane) {
+    return mayCall(lane.getCluster(), binding.id())
+        && PeerVersion.of(version)
+            .objectionTo(PeerVersion.parse(lane.getVersions()), lane.getMethod())
+            .isEmpty();
+  }
+
   private <Q> ServerCall.Listener<Q> refuse(ServerCall<Q, ?> call, Status why, Metadata trailers) {
     trailers.put(VERSIONS, PeerVersion.of(version).toHeader());
     call.close(why, trailers);
     return new ServerCall.Listener<>() {};
+  }
+
+  /** For a stream that has been admitted, whose caller may not be once this process knows more. */
+  BooleanSupplier stillAdmits(Metadata headers, String method) {
+    BooleanSupplier unchanged = unchangedFromNow();
+    long callers = idIn(headers, headers.containsKey(VERSIONS) ? VERSIONED_CLUSTER : CLUSTER);
+    PeerVersion theirs = PeerVersion.parse(headers.get(VERSIONS));
+    BooleanSupplier admits =
+        () ->
+            mayCall(callers, binding.id())
+                && PeerVersion.of(version).objectionTo(theirs, method).isEmpty();
+    // Once now, in case of a change since the interceptor looked.
+    return admits.getAsBoolean() ? () -> unchanged.getAsBoolean() || admits.getAsBoolean() : admits;
+  }
+
+  private BooleanSupplier unchangedFromNow() {
+    long cluster = binding.id();
+    boolean closed = closedUntilBound;
+    Optional<ClusterVersion> active = version.active();
+    return () ->
+        cluster == binding.id() && closed == closedUntilBound && active.equals(version.active());
   }
 
   /** For the channel to {@code peer}. */
@@ -124,6 +169,10 @@ final class ClusterGuard implements ServerInterceptor {
     @Override
     public <Q, R> ClientCall<Q, R> interceptCall(
         MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
+      StandingStream stream = options.getOption(StandingStream.OPTION);
+      if (stream != null) {
+        stream.standsWhile(unchangedFromNow());
+      }
       return new SimpleForwardingClientCall<>(next.newCall(method, options)) {
         @Override
         public void start(Listener<R> listener, Metadata headers) {

@@ -7,6 +7,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.util.AttributeKey;
 import io.netty.util.ReferenceCountUtil;
 import io.refloat.protocol.fairness.Connections;
 import io.refloat.protocol.security.AccessRole;
@@ -18,17 +19,23 @@ import org.jspecify.annotations.Nullable;
 /**
  * Moves an accepted connection to the threads for nodes or to those for clients, so that no
  * client's work delays a heartbeat or an append. Its certificate says which, or else its {@link
- * NodeMark}.
+ * ConnectionMark}. One that is marked as patient goes to the loop of the port's {@link Beat}.
  *
  * <p>It keeps from gRPC the event on which that would begin, until the move is over. gRPC therefore
  * only ever knows the connection on its new thread.
  */
 final class ConnectionHandover extends ChannelInboundHandlerAdapter {
+  /** Set on each connection of a port that keeps a beat. */
+  static final AttributeKey<EventLoopGroup> BEAT_LOOP = AttributeKey.valueOf("beat-loop");
+
   private final @Nullable SslHandler tls;
   private final Queue<Object> events = new ArrayDeque<>();
 
   /** No more than the rest of one read, after which the old thread lets the connection go. */
   private final Queue<Object> unread = new ArrayDeque<>();
+
+  private boolean isOfNode;
+  private boolean isMoving;
 
   private ConnectionHandover(@Nullable SslHandler tls) {
     this.tls = tls;
@@ -57,7 +64,10 @@ final class ConnectionHandover extends ChannelInboundHandlerAdapter {
       events.add(event);
     } else if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
       events.add(event);
-      move(context, isOfNode(tls));
+      isOfNode = isOfNode(tls);
+      if (!context.channel().hasAttr(BEAT_LOOP)) {
+        move(context, null);
+      }
     } else {
       context.fireUserEventTriggered(event);
     }
@@ -66,8 +76,12 @@ final class ConnectionHandover extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object bytes) {
     unread.add(bytes);
-    if (tls == null && unread.size() == 1) {
-      move(context, NodeMark.isIn((ByteBuf) bytes));
+    if (!isMoving) {
+      var first = (ByteBuf) bytes;
+      isOfNode |= tls == null && ConnectionMark.NODE.isIn(first);
+      move(
+          context,
+          ConnectionMark.PATIENT.isIn(first) ? context.channel().attr(BEAT_LOOP).get() : null);
     }
   }
 
@@ -84,16 +98,25 @@ final class ConnectionHandover extends ChannelInboundHandlerAdapter {
         .isPresent();
   }
 
-  /** On a port without threads of its own, nodes stay where they are. */
-  private void move(ChannelHandlerContext context, boolean isOfNode) {
+  /**
+   * On a port without threads of its own, nodes stay where they are. So do clients that no
+   * certificate shows, unless they are patient.
+   */
+  private void move(ChannelHandlerContext context, @Nullable EventLoopGroup beatLoop) {
+    isMoving = true;
     Channel channel = context.channel();
-    boolean stays = isOfNode && !(channel.eventLoop().parent() instanceof EventLoops.Serving);
+    boolean hasOwnThreads = channel.eventLoop().parent() instanceof EventLoops.Serving;
+    boolean stays = !hasOwnThreads && beatLoop == null && (isOfNode || tls == null);
     if (stays || !channel.isActive()) {
       passOn(context);
     } else {
-      EventLoopGroup threads = isOfNode ? EventLoops.Port.GROUP : EventLoops.Clients.GROUP;
+      EventLoopGroup threads = beatLoop != null ? beatLoop : usualThreadsFor(channel);
       channel.deregister().addListener(left -> join(context, threads));
     }
+  }
+
+  private EventLoopGroup usualThreadsFor(Channel channel) {
+    return isOfNode ? EventLoops.Port.GROUP : EventLoops.Clients.takeOn(channel);
   }
 
   private void join(ChannelHandlerContext context, EventLoopGroup threads) {

@@ -7,7 +7,6 @@ import static java.util.stream.Collectors.summingLong;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import com.sun.management.UnixOperatingSystemMXBean;
 import io.grpc.ServerCredentials;
 import io.grpc.netty.GrpcHttp2ConnectionHandler;
 import io.grpc.netty.InternalNettyServerCredentials;
@@ -19,7 +18,7 @@ import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.http2.Http2ConnectionAdapter;
 import io.netty.handler.codec.http2.Http2Stream;
 import io.refloat.protocol.fairness.Connections;
-import java.lang.management.ManagementFactory;
+import io.refloat.protocol.sockets.FileDescriptors;
 import java.net.InetSocketAddress;
 import java.util.Collections;
 import java.util.Comparator;
@@ -54,9 +53,6 @@ final class ConnectionLimit {
   private static final int HEAP_PER_CONNECTION = 64 << 10;
 
   private static final int HEAP_PER_STREAM = 32 << 10;
-
-  /** Asking the system is slow beside a node's start, and it never allows fewer files than this. */
-  private static final int ALWAYS_ALLOWED = 256;
 
   /** The reserve of streams is the limit divided by this. */
   private static final int STREAMS_PER_SPARE = 4;
@@ -129,6 +125,14 @@ final class ConnectionLimit {
           }
 
           @Override
+          public void userEventTriggered(ChannelHandlerContext context, Object event) {
+            if (Connections.IN_USE.equals(event)) {
+              count(connection, 1);
+            }
+            context.fireUserEventTriggered(event);
+          }
+
+          @Override
           public void channelInactive(ChannelHandlerContext context) {
             context.fireChannelInactive();
             letGo(connection);
@@ -143,8 +147,10 @@ final class ConnectionLimit {
     idle.add(connection);
     unused.add(connection);
     machines.add(connection.machine);
+    // Half of the descriptors are for the node's files, and the connections that it makes itself.
     if (open.size() > mostConnections
-        || (open.size() > ALWAYS_ALLOWED && open.size() > Descriptors.FOR_CONNECTIONS)) {
+        || (open.size() > FileDescriptors.ALWAYS_ALLOWED
+            && open.size() > FileDescriptors.limit() / 2)) {
       // With nearly all in use, the idle are newcomers who have not yet had time to call.
       int few = Math.max(open.size() / 8, 1);
       Set<Connection> spare = unused.size() > few ? unused : idle.size() > few ? idle : open;
@@ -298,13 +304,5 @@ final class ConnectionLimit {
     public void onStreamRemoved(Http2Stream stream) {
       count(this, -1);
     }
-  }
-
-  private static final class Descriptors {
-    /** The other half is for the node's files, and for the connections that it makes itself. */
-    static final long FOR_CONNECTIONS =
-        ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
-            ? system.getMaxFileDescriptorCount() / 2
-            : Long.MAX_VALUE;
   }
 }

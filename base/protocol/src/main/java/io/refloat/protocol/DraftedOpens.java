@@ -37,6 +37,17 @@ public final class DraftedOpens {
     this.keptFor = timeouts.longestGrace();
   }
 
+  /** The request with ordinary opens in place of packed ones. */
+  public static PrepareRequest unpack(PrepareRequest request) {
+    return request.getOpensList().stream().noneMatch(ShardCommand::hasPackedOpen)
+        ? request
+        : request.toBuilder().clearOpens().addAllOpens(unpack(request.getOpensList())).build();
+  }
+
+  private static List<ShardCommand> unpack(List<ShardCommand> commands) {
+    return commands.stream().map(PackedOpens::unpack).toList();
+  }
+
   /** Keeps the request's opens, if it has any. */
   public PrepareReply keep(PrepareRequest request) {
     if (request.getDraft() != 0) {
@@ -47,7 +58,10 @@ public final class DraftedOpens {
     return PrepareReply.newBuilder().setKeepsDraft(request.getDraft() != 0).build();
   }
 
-  /** The request with the commands that it stands for. Throws NOT_FOUND if those are not here. */
+  /**
+   * The request with the commands that it stands for, none of them packed. Throws NOT_FOUND if
+   * those are not here.
+   */
   public CommandRequest expand(CommandRequest request) {
     return find(request)
         .orElseThrow(
@@ -56,10 +70,15 @@ public final class DraftedOpens {
 
   /** The same, but empty if those are not here. */
   public Optional<CommandRequest> find(CommandRequest request) {
-    return request.getDraft() == 0
-        ? Optional.of(request)
-        : Optional.ofNullable(drafts.get(new Key(request.getTo(), request.getDraft())))
-            .map(opens -> spellOut(request, opens));
+    if (request.getDraft() != 0) {
+      return Optional.ofNullable(drafts.get(new Key(request.getTo(), request.getDraft())))
+          .map(opens -> spellOut(request, unpack(opens)));
+    }
+    List<ShardCommand> commands = request.getCommandsList();
+    return Optional.of(
+        commands.stream().noneMatch(ShardCommand::hasPackedOpen)
+            ? request
+            : request.toBuilder().clearCommands().addAllCommands(unpack(commands)).build());
   }
 
   /** The request with {@code opens} in place of their name. */

@@ -11,6 +11,15 @@ import java.util.concurrent.TimeUnit;
  */
 record GrpcListener(Address address, Server server, Duration draining, Runnable onClose)
     implements Network.Listener {
+  GrpcListener alsoClosing(Runnable more) {
+    Runnable both =
+        () -> {
+          more.run();
+          onClose.run();
+        };
+    return new GrpcListener(address, server, draining, both);
+  }
+
   @Override
   public void close() {
     onClose.run();

@@ -75,6 +75,9 @@ public final class Limits {
   /** How many of its latest operations a client has each new coordinator confirm. */
   public static final int MAX_OPERATION_RECEIPTS = 1_024;
 
+  /** Of all tenants' limits and grants together, which every server is sent whole. */
+  public static final int MAX_RULES_BYTES = 512 << 10;
+
   /** One in so many of a server's heartbeats has the load on its shards. */
   public static final int BEATS_PER_LOAD_REPORT = 20;
 

@@ -35,9 +35,13 @@ final class Negotiators {
 
   static ProtocolNegotiator forServingPlainly(boolean keepsClientsApart) {
     ProtocolNegotiator plain = InternalProtocolNegotiators.serverPlaintext();
-    return keepsClientsApart
-        ? preparing(plain, (pipeline, http2) -> pipeline.addFirst(ConnectionHandover.withoutTls()))
-        : plain;
+    return preparing(
+        plain,
+        (pipeline, http2) -> {
+          if (keepsClientsApart || pipeline.channel().hasAttr(ConnectionHandover.BEAT_LOOP)) {
+            pipeline.addFirst(ConnectionHandover.withoutTls());
+          }
+        });
   }
 
   static ChannelCredentials forCalling(

@@ -86,6 +86,14 @@ public interface Network extends AutoCloseable {
   }
 
   /**
+   * The same on one thread for the whole process, which owns its logs. The answers to the appends
+   * that it makes come to it, so an entry is sent, acknowledged and applied with no hand-over.
+   */
+  default Executor logLoop(Environment environment) {
+    return afterTurn(environment);
+  }
+
+  /**
    * Runs brief tasks that never block, one at a time. If this is asked before the first call to
    * {@code peer}, they run on the thread of its connection, so a call that they make wakes nobody.
    */
@@ -97,14 +105,25 @@ public interface Network extends AutoCloseable {
    * See {@link #threadOf}.
    *
    * @param isCurrent true only where no task can be running on another thread
+   * @param unhurried the same thread, for tasks that may wait a millisecond and be overtaken
    */
-  record PeerThread(Executor tasks, BooleanSupplier isCurrent) {}
+  record PeerThread(Executor tasks, BooleanSupplier isCurrent, Executor unhurried) {
+    public PeerThread(Executor tasks, BooleanSupplier isCurrent) {
+      this(tasks, isCurrent, tasks);
+    }
+  }
 
   /**
    * Gives the connection to {@code peer} a thread apart from the others, so that a heartbeat never
    * waits behind a flood of requests. Called before the first call to it.
    */
   default void useControlLoopFor(Address peer) {}
+
+  /**
+   * Says that nobody needs the answers to the frequent calls that are now out to {@code peer}. They
+   * still end as usual, but their silence is no reason to look for another way there.
+   */
+  default void disregardCallsTo(Address peer) {}
 
   /** Whether a call tells its callee that this process can relay for it. */
   default boolean offersToRelay() {
@@ -150,6 +169,17 @@ public interface Network extends AutoCloseable {
    */
   default <Q, R> ClientCall<Q, R> stream(Address to, MethodDescriptor<Q, R> method) {
     throw new UnsupportedOperationException("this network has no streams");
+  }
+
+  /** Begins to make a connection for one {@link #lane} to come. Never blocks. */
+  default void prepareLane(Address to, MethodDescriptor<?, ?> method) {}
+
+  /**
+   * A {@link #stream} that has a connection to itself if one has been {@linkplain #prepareLane
+   * prepared}, and a thread to itself at the other end. That makes small messages much cheaper.
+   */
+  default <Q, R> ClientCall<Q, R> lane(Address to, MethodDescriptor<Q, R> method) {
+    return stream(to, method);
   }
 
   @Override

@@ -13,6 +13,9 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.refloat.environment.Environment;
 import io.refloat.environment.RetryPatience;
+import io.refloat.protocol.admin.LocateRequest;
+import io.refloat.protocol.admin.WatchMapRequest;
+import io.refloat.protocol.admin.WatchMapsRequest;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -23,9 +26,14 @@ import org.jspecify.annotations.Nullable;
 /** Makes the calls on one channel, alone or on shared streams. Safe to use from any thread. */
 final class PeerCalls {
   final Channel channel;
+  final Map<Long, CallFrames.Receiver> streams;
+  final Runnable onFrame;
+
+  /** Set whenever a shared stream ends without having connected. */
+  volatile boolean hasFailed;
+
   private final Map<String, ClientCallMux> streamsByMethod = new ConcurrentHashMap<>();
-  private final Map<Long, CallFrames.Receiver> streams;
-  private final Runnable onFrame;
+
   private final Environment environment = Environment.system();
   private volatile long progressNanos = environment.nanos();
 
@@ -47,6 +55,14 @@ final class PeerCalls {
     onFrame.run();
   }
 
+  void disregardSharedCalls() {
+    streamsByMethod.values().forEach(ClientCallMux::disregardCalls);
+  }
+
+  long progressNanos() {
+    return progressNanos;
+  }
+
   private <Q, R> ClientCall<Q, R> newCall(
       Context context, MethodDescriptor<Q, R> method, CallOptions options) {
     Context answering = context.attach();
@@ -61,21 +77,14 @@ final class PeerCalls {
       MethodDescriptor<?, ?> method, ByteString request, RetryPatience patience) {
     ClientCallMux current = streamsByMethod.get(method.getFullMethodName());
     CompletableFuture<ByteString> reply =
-        current == null ? null : current.tryAsk(method, request, patience.usual());
+        current == null ? null : current.tryAsk(request, patience);
     return reply == null ? askOnNewStream(method, request, patience) : reply;
   }
 
   private CompletableFuture<ByteString> askOnNewStream(
       MethodDescriptor<?, ?> method, ByteString request, RetryPatience patience) {
-    Deadline deadline = ClientCallMux.deadlineFor(method, patience.usual());
-    Deadline last =
-        deadline.offset(patience.longest().minus(patience.usual()).toNanos(), NANOSECONDS);
-    Context context = untilStalled(deadline, last, patience.usual());
-    var options = CallOptions.DEFAULT.withDeadline(last);
-    var stream =
-        ClientCallMux.open(
-            newCall(context, CallStreams.twinOf(method), options), deadline, streams, onFrame);
-    CompletableFuture<ByteString> reply = stream.ask(request);
+    var stream = ClientCallMux.open(this, method, patience.longest());
+    CompletableFuture<ByteString> reply = stream.ask(request, patience);
     ClientCallMux replaced = streamsByMethod.put(method.getFullMethodName(), stream);
     if (replaced != null) {
       replaced.retire();
@@ -88,7 +97,7 @@ final class PeerCalls {
     Deadline first = Deadline.after(NANOSECONDS.convert(patience.usual()), NANOSECONDS);
     Deadline last = first.offset(patience.longest().minus(patience.usual()).toNanos(), NANOSECONDS);
     Context.CancellableContext context = untilStalled(first, last, patience.usual());
-    ClientCall<Q, R> call = newCall(context, method, CallOptions.DEFAULT.withDeadline(last));
+    ClientCall<Q, R> call = newCall(context, method, optionsFor(request).withDeadline(last));
     var reply = new CompletableFuture<R>();
     call.start(new ReplyListener<>(reply), LargeRequestAdmission.announce(request));
     call.request(1);
@@ -104,6 +113,21 @@ final class PeerCalls {
           context.close();
         });
     return reply;
+  }
+
+  /** Every client always has such calls open. A server's are watched as any other. */
+  private static CallOptions optionsFor(Object request) {
+    int millis = 0;
+    if (request instanceof WatchMapRequest watch) {
+      millis = watch.getWaitMillis();
+    } else if (request instanceof WatchMapsRequest watches) {
+      millis = watches.getWaitMillis();
+    } else if (request instanceof LocateRequest locate && locate.getListedInCluster() == 0) {
+      millis = locate.getWaitMillis();
+    }
+    return millis <= 0
+        ? CallOptions.DEFAULT
+        : CallOptions.DEFAULT.withOption(HeldCall.FOR, Duration.ofMillis(millis));
   }
 
   /**

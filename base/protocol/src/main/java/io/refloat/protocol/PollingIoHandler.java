@@ -1,18 +1,17 @@
 package io.refloat.protocol;
 
-import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoHandlerFactory;
-import io.netty.channel.IoRegistration;
 import io.refloat.environment.Environment;
+import io.refloat.protocol.sockets.ForwardingIoHandler;
 import java.util.concurrent.Future;
 
 /**
  * Has an event loop poll for a moment before it sleeps, as far as its {@link PollingBudget} allows.
  * See journal/decisions/polling-loops.md.
  */
-final class PollingIoHandler implements IoHandler {
+final class PollingIoHandler extends ForwardingIoHandler {
   /**
    * The polling that one spared sleep is worth. It is off on under eight processors, where the
    * awaited work may need the very one that polls. At 1000 even a lone caller's gets take a third
@@ -22,24 +21,6 @@ final class PollingIoHandler implements IoHandler {
   private static final int WORTH_MICROS =
       Integer.getInteger("refloat.pollMicros", Environment.system().processors() >= 8 ? 200 : 0);
 
-  private static final IoHandlerContext WITHOUT_WAITING =
-      new IoHandlerContext() {
-        @Override
-        public boolean canBlock() {
-          return false;
-        }
-
-        @Override
-        public long delayNanos(long nowNanos) {
-          return 0;
-        }
-
-        @Override
-        public long deadlineNanos() {
-          return -1;
-        }
-      };
-
   /**
    * The sleep before an awaited answer delays a caller, and that wait holds other loops' sleeps.
    */
@@ -47,13 +28,15 @@ final class PollingIoHandler implements IoHandler {
 
   private static final ThreadLocal<Future<?>> AWAITED = new ThreadLocal<>();
 
-  private final IoHandler io;
+  /** Whether this thread's last turn has dealt with a patient write. */
+  private static final ThreadLocal<Boolean> WAS_PATIENT = ThreadLocal.withInitial(() -> false);
+
   private final PollingBudget forAnswers =
       new PollingBudget(1_000L * WORTHS_OF_AN_ANSWER * WORTH_MICROS, System.nanoTime());
   private final PollingBudget budget = new PollingBudget(1_000L * WORTH_MICROS, System.nanoTime());
 
   private PollingIoHandler(IoHandler io) {
-    this.io = io;
+    super(io);
   }
 
   static IoHandlerFactory around(IoHandlerFactory plain) {
@@ -67,8 +50,19 @@ final class PollingIoHandler implements IoHandler {
     }
   }
 
+  /** However densely patient writes come, nobody gains by the microseconds that polling saves. */
+  static void notePatientWork() {
+    if (WORTH_MICROS > 0) {
+      WAS_PATIENT.set(true);
+    }
+  }
+
   @Override
   public int run(IoHandlerContext turn) {
+    if (WAS_PATIENT.get()) {
+      WAS_PATIENT.set(false);
+      return io.run(turn);
+    }
     long start = System.nanoTime();
     long allowed = budget.beginTurn(start);
     return allowed == 0 && isAwaiting()
@@ -99,35 +93,5 @@ final class PollingIoHandler implements IoHandler {
   @SuppressWarnings("ThreadPriorityCheck")
   private static void giveWay() {
     Thread.yield();
-  }
-
-  @Override
-  public void initialize() {
-    io.initialize();
-  }
-
-  @Override
-  public void prepareToDestroy() {
-    io.prepareToDestroy();
-  }
-
-  @Override
-  public void destroy() {
-    io.destroy();
-  }
-
-  @Override
-  public IoRegistration register(IoHandle handle) throws Exception {
-    return io.register(handle);
-  }
-
-  @Override
-  public void wakeup() {
-    io.wakeup();
-  }
-
-  @Override
-  public boolean isCompatible(Class<? extends IoHandle> kind) {
-    return io.isCompatible(kind);
   }
 }

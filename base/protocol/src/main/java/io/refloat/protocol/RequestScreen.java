@@ -34,6 +34,7 @@ final class RequestScreen<Q> implements Marshaller<Screened<Q>> {
 
   private final Marshaller<Q> parser;
   private final RequestLimit limit;
+  private final boolean isOfQuestion;
   private final RequestMemory memory;
   private final LongPredicate handlerHasRoom;
 
@@ -44,6 +45,7 @@ final class RequestScreen<Q> implements Marshaller<Screened<Q>> {
       LongPredicate handlerHasRoom) {
     this.parser = parser;
     this.limit = limit;
+    this.isOfQuestion = limit.isOfQuestion();
     this.memory = memory;
     this.handlerHasRoom = handlerHasRoom;
   }
@@ -91,7 +93,27 @@ final class RequestScreen<Q> implements Marshaller<Screened<Q>> {
 
   /** For a request that came in an envelope, on a stream that calls share. */
   Screened<Q> parse(ByteString request) {
-    return screen(request.newInput(), () -> CallStreams.decode(parser, request));
+    if (request.size() > TINY_BYTES || isOfQuestion) {
+      return screen(request.newInput(), () -> CallStreams.decode(parser, request));
+    }
+    try {
+      return Screened.passed(CallStreams.decode(parser, request), Screened.HOLDS_NOTHING);
+    } catch (RuntimeException e) {
+      return unparsable(e);
+    }
+  }
+
+  /** For a request that its caller parses itself, and counts from then on. Throws the refusal. */
+  void requireRoomFor(ByteString request) {
+    try {
+      Runnable release = reserve(request.newInput());
+      if (release == null) {
+        throw NO_ROOM.asRuntimeException();
+      }
+      release.run();
+    } catch (IOException e) {
+      throw Status.INVALID_ARGUMENT.withDescription(e.getMessage()).asRuntimeException();
+    }
   }
 
   private Screened<Q> screen(InputStream wire, Supplier<Q> parse) {
@@ -105,15 +127,18 @@ final class RequestScreen<Q> implements Marshaller<Screened<Q>> {
       return Screened.refused(NO_ROOM);
     }
     try {
-      Q request = parse.get();
-      return new Screened<>(() -> request, release);
+      return Screened.passed(parse.get(), release);
     } catch (RuntimeException e) {
       release.run();
-      String why =
-          e instanceof StatusRuntimeException it ? it.getStatus().getDescription() : e.toString();
-      return Screened.refused(
-          Status.INVALID_ARGUMENT.withDescription("the request cannot be parsed: " + why));
+      return unparsable(e);
     }
+  }
+
+  private static <Q> Screened<Q> unparsable(RuntimeException e) {
+    String why =
+        e instanceof StatusRuntimeException it ? it.getStatus().getDescription() : e.toString();
+    return Screened.refused(
+        Status.INVALID_ARGUMENT.withDescription("the request cannot be parsed: " + why));
   }
 
   /** Null if there is no room now. Throws if there never will be. */
@@ -123,7 +148,7 @@ final class RequestScreen<Q> implements Marshaller<Screened<Q>> {
     }
     int bytes = wire.available();
     require(bytes, limit.bytes(), "bytes");
-    if (bytes <= TINY_BYTES && (!limit.isOfQuestion() || measure(wire, bytes) <= TINY_HEAP_BYTES)) {
+    if (bytes <= TINY_BYTES && (!isOfQuestion || measure(wire, bytes) <= TINY_HEAP_BYTES)) {
       return Screened.HOLDS_NOTHING;
     }
     // Most requests are so short that the worst can be assumed, which saves reading them twice.

@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -31,6 +32,17 @@ public final class Routes {
   static final int MOST_BLOCKED = 8_192;
 
   private final Map<String, Route<?, ?>> byName = new LinkedHashMap<>();
+  private Optional<Beat> beat = Optional.empty();
+
+  /** Has the port take patient requests in on this beat. */
+  public Routes keep(Beat beat) {
+    this.beat = Optional.of(beat).filter(Beat::isKept);
+    return this;
+  }
+
+  public Optional<Beat> beat() {
+    return beat;
+  }
 
   /** Adds a handler that is called on a network thread, and so must not block. */
   public <Q, R> Routes add(
@@ -98,6 +110,15 @@ public final class Routes {
               });
           return reply;
         });
+  }
+
+  /** Calls a handler from within the process, on the caller's thread. It never throws. */
+  @SuppressWarnings("unchecked") // a route has the types of its method
+  public <Q, R> CompletableFuture<R> answer(MethodDescriptor<Q, R> method, Q request) {
+    Route<Q, R> route = (Route<Q, R>) byName.get(method.getFullMethodName());
+    return route == null
+        ? CompletableFuture.failedFuture(Status.UNIMPLEMENTED.asRuntimeException())
+        : route.answer(request);
   }
 
   /** Every handler, for a {@link Network} to serve. */

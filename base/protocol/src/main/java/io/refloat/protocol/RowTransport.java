@@ -1,5 +1,6 @@
 package io.refloat.protocol;
 
+import io.refloat.protocol.access.OnBehalfOf;
 import io.refloat.protocol.data.Change;
 import io.refloat.protocol.data.Get;
 import io.refloat.protocol.data.Got;
@@ -40,6 +41,11 @@ public interface RowTransport {
   }
 
   CompletableFuture<ScanReply> scan(String table, ScanRequest scan);
+
+  /** How many shards are known to have keys of this range, which is not empty. At least one. */
+  default int knownShardsIn(String table, byte[] start, byte[] end) {
+    return 1;
+  }
 
   /** Scans that have one timeout between them, which begins now: the pieces of one row. */
   default Scans scansWithOneTimeout(String table) {
@@ -83,6 +89,19 @@ public interface RowTransport {
   default RowTransport awaited() {
     return this;
   }
+
+  /** The same for long work, which waits out an overload where single requests are refused. */
+  default RowTransport inBulk() {
+    return awaited();
+  }
+
+  /** For the requests of another caller. A transport that cannot say so throws. */
+  default RowTransport onBehalfOf(OnBehalfOf caller) {
+    throw new UnsupportedOperationException("this transport cannot speak for another caller");
+  }
+
+  /** A thread is about to block on a write that was sent as if nobody would. */
+  default void noteBlockedCaller() {}
 
   /** Sends scans of one table. */
   interface Scans {

@@ -12,6 +12,12 @@ import java.util.function.Supplier;
 record Screened<Q>(Supplier<Q> request, Runnable release) {
   static final Runnable HOLDS_NOTHING = () -> {};
 
+  private record Passed<Q>(Q get) implements Supplier<Q> {}
+
+  static <Q> Screened<Q> passed(Q request, Runnable release) {
+    return new Screened<>(new Passed<>(request), release);
+  }
+
   static <Q> Screened<Q> refused(Status status) {
     return new Screened<>(
         () -> {

@@ -2,6 +2,7 @@ package io.refloat.protocol;
 
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.Context;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
@@ -11,12 +12,12 @@ import io.refloat.protocol.calls.Answered;
 import io.refloat.protocol.calls.Asked;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,8 +31,12 @@ final class ServerCallMux<Q, R> extends ServerCall.Listener<Screened<Asked>>
 
   private final ServerCall<Screened<Asked>, Answered> call;
   private final Routes.Route<Q, R> route;
+  private final CallMeter<Q, R> meter;
   private final RequestScreen<Q> screen;
-  private final Context context = Context.current();
+  private final BooleanSupplier isAdmitted;
+  private final boolean readsRows;
+  private final Context context =
+      Context.current().withValue(Callers.OF_SHARED_CALL, this::contextOfCall);
   private final StreamGuard guard = StreamGuard.current();
 
   /** Null unless the caller has named the stream by a token. */
@@ -43,21 +48,28 @@ final class ServerCallMux<Q, R> extends ServerCall.Listener<Screened<Asked>>
   private final Queue<Asked> unreadFrames = new ArrayDeque<>(0);
   private boolean reading = true;
   private boolean isHalfClosed;
-  private long received;
+
+  /** Null unless the handler that is running has asked for it. */
+  private Context.@Nullable CancellableContext ofCall;
 
   // Guarded by this, as is sending.
   private List<CompletableFuture<Boolean>> unsent = new ArrayList<>();
-  private long unsentBytes;
+  private volatile long unsentBytes; // also read without the lock
   private boolean gone;
-  private final Map<Long, CompletableFuture<Boolean>> unanswered = new HashMap<>();
+  private @Nullable Exchange newestUnanswered;
   private boolean allAsked;
   private boolean ended;
 
   ServerCallMux(
       ServerCall<Screened<Asked>, Answered> call,
       Routes.Route<Q, R> route,
+      CallMeter<Q, R> meter,
       RequestScreen<Q> screen,
-      Metadata headers) {
+      Metadata headers,
+      ClusterGuard cluster) {
+    isAdmitted = cluster.stillAdmits(headers, call.getMethodDescriptor().getFullMethodName());
+    readsRows = CallStreams.readsRows(route.method());
+    this.meter = meter;
     this.screen = screen;
     this.call = call;
     this.route = route;
@@ -93,11 +105,18 @@ final class ServerCallMux<Q, R> extends ServerCall.Listener<Screened<Asked>>
     if (unreadFrames.isEmpty() && areAnswersTaken()) {
       answer(number, request, via);
     } else if (guard.holdFrame(request.size())) {
-      unreadFrames.add(Asked.newBuilder().setNumber(number).setRequest(request).build());
+      // A copy, since it may be a view of all that one read has brought.
+      var own = UnsafeByteOperations.unsafeWrap(request.toByteArray());
+      unreadFrames.add(Asked.newBuilder().setNumber(number).setRequest(own).build());
     }
   }
 
   private void answer(long number, ByteString request, @Nullable CallFrames via) {
+    if (!isAdmitted.getAsBoolean()) {
+      end(Status.UNAVAILABLE.withDescription("this process has learned its cluster or version"));
+      return;
+    }
+    long beganNanos = System.nanoTime();
     CompletableFuture<R> answered;
     Context before = context.attach();
     try {
@@ -105,42 +124,101 @@ final class ServerCallMux<Q, R> extends ServerCall.Listener<Screened<Asked>>
     } finally {
       context.detach(before);
     }
-    CompletableFuture<Boolean> sent = guard.sentOf(answered);
-    if (CallStreams.readsRows(route.method())) {
-      PollingIoHandler.await(sent);
+    var exchange = new Exchange(number, via, answered, beganNanos);
+    if (readsRows) {
+      PollingIoHandler.await(exchange.sent);
     }
-    long serial = ++received; // not the caller's number, which it may have used twice
-    synchronized (this) {
-      unanswered.put(serial, sent);
-    }
-    answered.whenComplete(
-        (reply, failure) -> {
-          Answered.Builder answer = encode(reply, failure);
-          if (via != null
-              && answer.getCode() == 0
-              && via.trySend(token, number, answer.getReply())) {
-            noteAnswered(serial);
-            sent.complete(true);
-          } else {
-            guard.countUnsent(answered, reply, sent);
-            send(answer.setNumber(number).build(), serial, sent);
-          }
-        });
+    exchange.list();
+    answered.handle(exchange);
   }
 
-  private Answered.Builder encode(@Nullable R reply, @Nullable Throwable failure) {
-    try {
-      return failure != null
-          ? refusalFor(failure)
-          : Answered.newBuilder().setReply(CallStreams.encode(Objects.requireNonNull(reply)));
-    } catch (RuntimeException e) {
-      return refusalFor(e);
-    }
+  /** The call's own, so that what a handler leaves there does not stay as long as the stream. */
+  private Context contextOfCall() {
+    ofCall = ofCall != null ? ofCall : context.withCancellation();
+    return ofCall;
   }
 
-  private synchronized void noteAnswered(long serial) {
-    unanswered.remove(serial);
-    closeIfDone();
+  /** One call that has been handed over, and has yet to be answered. */
+  private final class Exchange implements BiFunction<@Nullable R, @Nullable Throwable, Boolean> {
+    final CompletableFuture<Boolean> sent;
+    private final long number;
+    private final @Nullable CallFrames via;
+    private final CompletableFuture<R> answered;
+    private final long beganNanos;
+    private final Context.@Nullable CancellableContext own = ofCall;
+
+    // Guarded by the stream.
+    @Nullable Exchange older;
+    private @Nullable Exchange newer;
+
+    Exchange(
+        long number, @Nullable CallFrames via, CompletableFuture<R> answered, long beganNanos) {
+      this.number = number;
+      this.via = via;
+      this.answered = answered;
+      this.beganNanos = beganNanos;
+      sent = TrackedReply.sentOf(answered);
+      ofCall = null;
+    }
+
+    @Override
+    public Boolean apply(@Nullable R reply, @Nullable Throwable failure) {
+      meter.ended(System.nanoTime() - beganNanos, failure);
+      if (own != null) {
+        own.close();
+      }
+      if (failure != null) {
+        sendOnStream(refusalFor(failure), null);
+        return false;
+      }
+      ByteString bytes;
+      try {
+        bytes = CallStreams.encode(Objects.requireNonNull(reply));
+      } catch (RuntimeException e) {
+        sendOnStream(refusalFor(e), null);
+        return false;
+      }
+      // Without the lock, since this is only a guess at whether other answers are about to follow.
+      if (via != null && via.trySend(token, number, bytes, older == null && newer == null)) {
+        unlist();
+        sent.complete(true);
+      } else {
+        sendOnStream(Answered.newBuilder().setReply(bytes), reply);
+      }
+      return true;
+    }
+
+    private void sendOnStream(Answered.Builder answer, @Nullable R reply) {
+      guard.resetIfAbandoned(answered, sent);
+      guard.countUnsent(answered, reply, sent);
+      send(answer.setNumber(number).build(), this);
+    }
+
+    void list() {
+      synchronized (ServerCallMux.this) {
+        older = newestUnanswered;
+        if (older != null) {
+          older.newer = this;
+        }
+        newestUnanswered = this;
+      }
+    }
+
+    void unlist() {
+      synchronized (ServerCallMux.this) {
+        if (older != null) {
+          older.newer = newer;
+        }
+        if (newer != null) {
+          newer.older = older;
+        } else {
+          newestUnanswered = older;
+        }
+        older = null;
+        newer = null;
+        closeIfDone();
+      }
+    }
   }
 
   @Override
@@ -152,9 +230,11 @@ final class ServerCallMux<Q, R> extends ServerCall.Listener<Screened<Asked>>
   @Override
   public void onCancel() {
     onComplete();
-    List<CompletableFuture<Boolean>> inVain;
+    var inVain = new ArrayList<CompletableFuture<Boolean>>();
     synchronized (this) {
-      inVain = List.copyOf(unanswered.values());
+      for (Exchange it = newestUnanswered; it != null; it = it.older) {
+        inVain.add(it.sent);
+      }
     }
     inVain.forEach(sent -> sent.complete(true));
   }
@@ -191,7 +271,9 @@ final class ServerCallMux<Q, R> extends ServerCall.Listener<Screened<Asked>>
         .setDescription(Objects.requireNonNullElse(status.getDescription(), ""));
   }
 
-  private void send(Answered answer, long serial, CompletableFuture<Boolean> sent) {
+  @SuppressWarnings("NonAtomicVolatileUpdate") // under the lock
+  private void send(Answered answer, Exchange exchange) {
+    CompletableFuture<Boolean> sent = exchange.sent;
     boolean queued;
     synchronized (this) {
       queued = !ended && !gone;
@@ -200,7 +282,7 @@ final class ServerCallMux<Q, R> extends ServerCall.Listener<Screened<Asked>>
         unsent.add(sent);
         unsentBytes += UnsentReplies.bytesHeldBy(answer);
       }
-      noteAnswered(serial);
+      exchange.unlist();
     }
     if (!queued) {
       sent.complete(true);
@@ -233,12 +315,12 @@ final class ServerCallMux<Q, R> extends ServerCall.Listener<Screened<Asked>>
     noteIfAllAsked();
   }
 
-  private synchronized boolean areAnswersTaken() {
+  private boolean areAnswersTaken() {
     return unsentBytes < MOST_UNSENT_BYTES;
   }
 
   private void closeIfDone() {
-    if (allAsked && unanswered.isEmpty()) {
+    if (allAsked && newestUnanswered == null) {
       if (frames == null) {
         end(Status.OK);
       } else {

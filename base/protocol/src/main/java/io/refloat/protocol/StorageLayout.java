@@ -1,6 +1,7 @@
 package io.refloat.protocol;
 
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * Where servers put things on shared storage. Each name says who may still report the file, which
@@ -12,15 +13,63 @@ public final class StorageLayout {
   public static final String AHEAD_FILES = "ahead/";
   public static final String FLUSH_NOTES = "flushes/";
   public static final String TIME_MARKS = "time/";
+  public static final String SNAPSHOT_MANIFESTS = "snapshots/";
 
   /** Only cluster version 3 wrote here. The sweep removes what it left. */
   public static final String COLD_STARTS = "cold-starts/";
 
   /** Every folder above. */
   public static final List<String> FOLDERS =
-      List.of(SERVER_LOGS, SORTED_FILES, AHEAD_FILES, FLUSH_NOTES, TIME_MARKS, COLD_STARTS);
+      List.of(
+          SERVER_LOGS,
+          SORTED_FILES,
+          AHEAD_FILES,
+          FLUSH_NOTES,
+          TIME_MARKS,
+          SNAPSHOT_MANIFESTS,
+          COLD_STARTS);
+
+  /** The id of a closing checkpoint has this bit, then its writer, and then its number. */
+  private static final long CLOSING = 1L << 62;
+
+  private static final int BITS_OF_A_NUMBER = 30;
 
   private StorageLayout() {}
+
+  /**
+   * What stands in place of an incarnation for a checkpoint of shards that are closing. Its one
+   * {@link #aheadFile} can be reported only while the writer lives. Empty if ids have run out.
+   */
+  public static OptionalLong closingCheckpoint(long writer, long number) {
+    return writer < CLOSING >> BITS_OF_A_NUMBER && number < 1 << BITS_OF_A_NUMBER
+        ? OptionalLong.of(CLOSING | writer << BITS_OF_A_NUMBER | number)
+        : OptionalLong.empty();
+  }
+
+  public static boolean isClosingCheckpoint(long id) {
+    return id >= CLOSING;
+  }
+
+  /**
+   * The incarnation that writes under an id, which is itself unless that is a closing checkpoint's.
+   */
+  public static long writerOf(long id) {
+    return isClosingCheckpoint(id) ? (id - CLOSING) >> BITS_OF_A_NUMBER : id;
+  }
+
+  /** The number that follows the folder in the path, if it is there and has one. */
+  public static OptionalLong numberIn(String folder, String path) {
+    if (!path.startsWith(folder)) {
+      return OptionalLong.empty();
+    }
+    int slash = path.indexOf('/', folder.length());
+    try {
+      return OptionalLong.of(
+          Long.parseLong(path, folder.length(), slash < 0 ? path.length() : slash, 10));
+    } catch (NumberFormatException notOurs) {
+      return OptionalLong.empty();
+    }
+  }
 
   /** The write-ahead log of one incarnation of a server. */
   public static String serverLog(long incarnation) {
@@ -63,6 +112,11 @@ public final class StorageLayout {
   /** An empty log, whose name says that the cluster's running time has come this far. */
   public static String timeMark(long coldStarts, long runningMicros) {
     return timeMarkFolder(coldStarts) + runningMicros;
+  }
+
+  /** Only the coordinator of that generation can record a manifest in here. */
+  public static String snapshotManifestFolder(long generation) {
+    return SNAPSHOT_MANIFESTS + generation + "/";
   }
 
   public static String timeMarkFolder(long coldStarts) {

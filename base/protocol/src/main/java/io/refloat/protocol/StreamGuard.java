@@ -126,7 +126,8 @@ final class StreamGuard extends ServerStreamTracer {
     if (guard.unary) {
       guard.release();
     }
-    CompletableFuture<Boolean> sent = guard.sentOf(reply);
+    CompletableFuture<Boolean> sent = TrackedReply.sentOf(reply);
+    guard.resetIfAbandoned(reply, sent);
     unlessGone(reply, sent)
         .whenComplete((message, failure) -> guard.countUnsent(reply, message, sent));
     return sent;
@@ -137,9 +138,7 @@ final class StreamGuard extends ServerStreamTracer {
     return Objects.requireNonNull(CURRENT.get());
   }
 
-  /** As {@link #track}, for one who sees to {@link #countUnsent} itself. */
-  CompletableFuture<Boolean> sentOf(CompletableFuture<?> reply) {
-    CompletableFuture<Boolean> sent = TrackedReply.sentOf(reply);
+  void resetIfAbandoned(CompletableFuture<?> reply, CompletableFuture<Boolean> sent) {
     if (reply instanceof TrackedReply) {
       sent.thenAccept(
           gone -> {
@@ -148,7 +147,6 @@ final class StreamGuard extends ServerStreamTracer {
             }
           });
     }
-    return sent;
   }
 
   /**
@@ -156,7 +154,7 @@ final class StreamGuard extends ServerStreamTracer {
    */
   void countUnsent(
       CompletableFuture<?> reply, @Nullable Object message, CompletableFuture<Boolean> sent) {
-    if (reply instanceof TrackedReply) {
+    if (TrackedReply.isCounted(reply)) {
       countIfLarge(sent, message);
     } else {
       countUntil(sent, message);

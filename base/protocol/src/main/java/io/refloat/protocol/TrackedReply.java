@@ -9,6 +9,19 @@ import java.util.concurrent.CompletableFuture;
 public final class TrackedReply<R> extends CompletableFuture<R> {
   private final CompletableFuture<Boolean> sent = new CompletableFuture<>();
 
+  private volatile boolean isHandedOver;
+
+  /** Whether its handler counts its memory until it has been sent. */
+  static boolean isCounted(CompletableFuture<?> reply) {
+    return reply instanceof TrackedReply<?> tracked && !tracked.isHandedOver;
+  }
+
+  /** Completes it, and leaves it to the network to bound what callers do not read. */
+  public void handOver(R reply) {
+    isHandedOver = true;
+    complete(reply);
+  }
+
   /** For a {@link Network}: what to complete once {@code reply} has gone, or cannot. */
   public static CompletableFuture<Boolean> sentOf(CompletableFuture<?> reply) {
     return reply instanceof TrackedReply<?> tracked ? tracked.sent : new CompletableFuture<>();

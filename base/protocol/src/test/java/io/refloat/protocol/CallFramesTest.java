@@ -89,12 +89,12 @@ class CallFramesTest {
     }
   }
 
-  /** Each change of the timeout retires a stream while its last frames are on their way. */
+  /** Each much longer timeout retires a stream while its last frames are on their way. */
   @Test
   void theEndOfAStreamOvertakesNoFrameInEitherDirection() {
     var replies = new ArrayList<CompletableFuture<ScanReply>>();
     for (int stream = 0; stream < 200; stream++) {
-      Duration timeout = LONG.multipliedBy(1 + stream % 2 * 3L);
+      Duration timeout = Duration.ofHours(1 + stream);
       for (int call = 0; call < 20; call++) {
         var request = requestFor(replies.size()).toBuilder().setShardId(call % 2).build();
         replies.add(network.call(server.address(), DataGrpc.getScanMethod(), request, timeout));

@@ -15,7 +15,11 @@ import io.refloat.protocol.data.ScanRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -29,10 +33,13 @@ class CallStreamsTest {
 
   private final CompletableFuture<ScanReply> held = new CompletableFuture<>();
   private final Multiset<Integer> delivered = ConcurrentHashMultiset.create();
+  private final Set<Object> streams = ConcurrentHashMap.newKeySet();
+  private final AtomicInteger ended = new AtomicInteger();
+
   @AutoClose private final GrpcNetwork network = new GrpcNetwork();
   @AutoClose private Network.Listener server = listen(new Address("127.0.0.1", 0));
 
-  /** A call with another timeout retires the stream. */
+  /** A call with a much longer timeout retires the stream. */
   @Test
   void callsThatWaitBehindLargeAnswersAreAnsweredThoughTheirStreamIsRetired() {
     for (int round = 0; round < 20; round++) {
@@ -41,7 +48,7 @@ class CallStreamsTest {
       List<CompletableFuture<ScanReply>> replies =
           IntStream.range(0, 20).mapToObj(i -> send(ANSWERED, 1 << 20, LONG)).toList();
 
-      send(ANSWERED, 0, LONG.multipliedBy(10)).join();
+      send(ANSWERED, 0, Duration.ofHours(1 + round)).join();
 
       assertThat(replies).allSatisfy(reply -> assertThat(failureOf(reply)).isNull());
     }
@@ -121,12 +128,81 @@ class CallStreamsTest {
     }
   }
 
+  @Test
+  void callsShareAStreamWhateverTheirTimeouts() {
+    send(ANSWERED, 0, LONG).join();
+
+    send(ANSWERED, 0, LONG.dividedBy(2)).join();
+    send(ANSWERED, 0, LONG.multipliedBy(2)).join();
+
+    assertThat(streams).hasSize(1);
+  }
+
+  @Test
+  void aHandlerHearsOfItsCallsEndThoughTheStreamStands() {
+    send(ANSWERED, 0, LONG).join();
+
+    await().atMost(LONG).until(() -> ended.get() == 1);
+  }
+
+  @Test
+  void aPortLetsGoOfACallThatHasTimedOutAndTheNextHasANewStream() {
+    send(ANSWERED, 0, LONG).join();
+    failureOf(send(HELD, 0, Duration.ofMillis(100)));
+
+    await().atMost(LONG).until(() -> ended.get() == 2);
+    send(ANSWERED, 0, LONG).join();
+    assertThat(streams).hasSize(2);
+  }
+
+  @Test
+  void aStreamDoesNotOutlastItsAdmission() {
+    try (var stranger = new GrpcNetwork()) {
+      stranger.bindTo(1);
+      Supplier<CompletableFuture<ScanReply>> call =
+          () ->
+              stranger.call(
+                  server.address(),
+                  DataGrpc.getScanMethod(),
+                  ScanRequest.getDefaultInstance(),
+                  LONG);
+      call.get().join();
+
+      network.bindTo(2);
+
+      assertThat(failureOf(call.get())).isNotNull();
+      assertThat(WrongClusterException.messageIn(failureOf(call.get()))).isPresent();
+      assertThat(delivered).hasSize(1);
+    }
+  }
+
+  @Test
+  void norWhatItsCallerHasSaidOfItself() {
+    network.bindTo(2);
+    try (var stranger = new GrpcNetwork()) {
+      Supplier<CompletableFuture<ScanReply>> call =
+          () ->
+              stranger.call(
+                  server.address(),
+                  DataGrpc.getScanMethod(),
+                  ScanRequest.getDefaultInstance(),
+                  LONG);
+      call.get().join();
+
+      stranger.bindTo(1);
+
+      assertThat(WrongClusterException.messageIn(failureOf(call.get()))).isPresent();
+    }
+  }
+
   private Network.Listener listen(Address address) {
     return network.listen(address, new Routes().add(DataGrpc.getScanMethod(), this::answer));
   }
 
   private CompletableFuture<ScanReply> answer(ScanRequest request) {
     delivered.add(request.getMaxRows());
+    streams.add(StreamGuard.current());
+    Callers.whenGone(ended::incrementAndGet);
     if (request.getShardId() == REFUSED) {
       throw new IllegalArgumentException("no");
     }

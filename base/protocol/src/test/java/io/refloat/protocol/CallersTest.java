@@ -22,7 +22,7 @@ class CallersTest {
             .add(
                 DataGrpc.getWriteMethod(),
                 request -> {
-                  seen.add(Callers.hashed(Caller::new));
+                  seen.add(Callers.current().hashed(Caller::new));
                   return CompletableFuture.completedFuture(WriteReply.getDefaultInstance());
                 });
     try (var server = new GrpcNetwork();

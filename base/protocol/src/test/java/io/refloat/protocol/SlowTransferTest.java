@@ -58,7 +58,7 @@ class SlowTransferTest {
             .add(
                 DataGrpc.getScanMethod(),
                 request -> {
-                  keepsPace.complete(Callers.keepsPace());
+                  keepsPace.complete(Callers.current()::keepsPace);
                   return answer(request);
                 });
     try (var other = server.listen(new Address("127.0.0.1", 0), routes)) {

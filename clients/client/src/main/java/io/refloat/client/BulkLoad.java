@@ -1,7 +1,6 @@
 package io.refloat.client;
 
 import com.google.protobuf.ByteString;
-import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.refloat.client.bulk.ExternalSorter;
 import io.refloat.client.bulk.FileSender;
@@ -58,7 +57,8 @@ public final class BulkLoad implements AutoCloseable {
   private boolean takesMillis;
   private volatile boolean isClosed;
 
-  BulkLoad(Admin admin, Network network, Environment environment, long id, boolean owns) {
+  BulkLoad(
+      Admin admin, Network network, Environment environment, String caller, long id, boolean owns) {
     this.admin = admin;
     this.environment = environment;
     this.id = id;
@@ -66,7 +66,8 @@ public final class BulkLoad implements AutoCloseable {
     schema = RefloatException.await(() -> admin.renewLoad(id, 0), false).getSchema();
     schema.getFamiliesList().forEach(it -> familyIds.put(it.getName(), it.getId()));
     sender =
-        new FileSender(network, environment, admin.timeout(), id, storesMillis(), this::owners);
+        new FileSender(
+            network, environment, admin.timeout(), id, caller, storesMillis(), this::owners);
     sorter = newSorter(environment);
     environment.after(RENEW_EVERY, this::renew);
   }
@@ -130,16 +131,23 @@ public final class BulkLoad implements AutoCloseable {
       sorter = newSorter(environment);
       written = sender.send(full, progress);
     } catch (StatusRuntimeException e) {
-      throw e.getStatus().getCode() == Status.Code.OUT_OF_RANGE
-          ? new RefloatException(
-              RefloatException.Code.STORAGE_FULL,
-              RefloatException.Effect.NONE,
-              String.valueOf(e.getStatus().getDescription()))
-          : RefloatException.from(e, false);
+      throw translated(e);
     }
     files.addAll(written);
     isSpent = false;
     return written;
+  }
+
+  private static RefloatException translated(StatusRuntimeException refusal) {
+    String why = String.valueOf(refusal.getStatus().getDescription());
+    return switch (refusal.getStatus().getCode()) {
+      case OUT_OF_RANGE ->
+          new RefloatException(
+              RefloatException.Code.STORAGE_FULL, RefloatException.Effect.NONE, why);
+      case ABORTED ->
+          new RefloatException(RefloatException.Code.PAUSED, RefloatException.Effect.NONE, why);
+      default -> RefloatException.from(refusal, false);
+    };
   }
 
   /** Attaches every cell that was put here. It fails as {@link Admin#run} does. */

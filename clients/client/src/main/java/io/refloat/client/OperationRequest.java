@@ -6,6 +6,7 @@ import io.refloat.protocol.admin.AlterTable;
 import io.refloat.protocol.admin.AttachFiles;
 import io.refloat.protocol.admin.Automation;
 import io.refloat.protocol.admin.BackupCopy;
+import io.refloat.protocol.admin.BackupScheduleTerms;
 import io.refloat.protocol.admin.CompactTable;
 import io.refloat.protocol.admin.CreateSnapshot;
 import io.refloat.protocol.admin.CreateTable;
@@ -29,6 +30,7 @@ import io.refloat.protocol.table.Granularity;
 import io.refloat.protocol.table.KeyRange;
 import io.refloat.protocol.table.SettingsChange;
 import io.refloat.protocol.table.TableSchema;
+import io.refloat.protocol.tenants.RulesEdit;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HexFormat;
@@ -290,6 +292,31 @@ public final class OperationRequest {
         on(table).setRestoreBackup(BackupCopy.newBuilder().setName(name).setWhere(where)));
   }
 
+  /**
+   * Backs some tables up at once and then {@code every} so often, and deletes backups that are
+   * older than {@code keep}, but for each table's last good one. It replaces a schedule of the same
+   * name. {@link Admin#status} tells how it fares.
+   *
+   * @param tables none stands for all, also those that are created later
+   */
+  public static OperationRequest setBackupSchedule(
+      String name, List<String> tables, Duration every, Duration keep, String where) {
+    return new OperationRequest(
+        SubmitRequest.newBuilder()
+            .setSetBackupSchedule(
+                BackupScheduleTerms.newBuilder()
+                    .setName(name)
+                    .addAllTables(tables)
+                    .setEveryMillis(TimeUnit.MILLISECONDS.convert(every))
+                    .setKeepMillis(TimeUnit.MILLISECONDS.convert(keep))
+                    .setWhere(where)));
+  }
+
+  /** Its backups stay in their place, and those that are running go on. */
+  public static OperationRequest removeBackupSchedule(String name) {
+    return new OperationRequest(SubmitRequest.newBuilder().setRemoveBackupSchedule(name));
+  }
+
   OperationRequest attendedSince(long micros) {
     return new OperationRequest(message.toBuilder().setAttendedSinceMicros(micros));
   }
@@ -303,8 +330,13 @@ public final class OperationRequest {
         on(table).setAttachFiles(AttachFiles.newBuilder().setLoad(load).addAllFiles(files)));
   }
 
-  /** The same backup, or restore of one, with another limit than 128 MiB/s for each server. */
+  /** The same backup, restore or schedule, with another limit than 128 MiB/s for each server. */
   public OperationRequest withCopyRate(long bytesPerSecond) {
+    if (message.hasSetBackupSchedule()) {
+      SubmitRequest.Builder next = message.toBuilder();
+      next.getSetBackupScheduleBuilder().setBytesPerSecond(bytesPerSecond);
+      return new OperationRequest(next);
+    }
     return withCopy(copy -> copy.setBytesPerSecond(bytesPerSecond));
   }
 
@@ -401,6 +433,10 @@ public final class OperationRequest {
         SubmitRequest.newBuilder()
             .setSwitchAutomation(
                 SwitchAutomation.newBuilder().setAutomation(automation).setOn(on)));
+  }
+
+  static OperationRequest changeRules(RulesEdit.Builder edit) {
+    return new OperationRequest(SubmitRequest.newBuilder().setChangeRules(edit));
   }
 
   /**

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,8 +34,6 @@ final class PageFetch {
   /** What follows a reply that has no rows, and is not amid a row. */
   enum AfterNoRows {
     GO_ON,
-    /** For a get, which ends in its time however little of its row matches. */
-    GO_ON_IN_THE_SAME_TIMEOUT,
     END_THE_PAGE
   }
 
@@ -67,18 +66,27 @@ final class PageFetch {
   /** The future is the caller's own, so completing or cancelling it does nothing to the fetch. */
   CompletableFuture<Page> offer() {
     return RefloatException.translating(
-        fetch(scansOf(source.transport)), this::pageOf, false, source.callbacks);
+        fetch(() -> scansOf(source.transport)),
+        this::pageOf,
+        false,
+        source.callbacks,
+        new CompletableFuture<>());
   }
 
   Page await() {
-    RowTransport awaited = source.transport.awaited();
-    Page page = pageOf(RefloatException.await(() -> fetch(scansOf(awaited)), false));
+    RowTransport awaited = source.transport.inBulk();
+    Page page = pageOf(RefloatException.await(() -> fetch(() -> scansOf(awaited)), false));
     page.rest().sendAhead(awaited);
     return page;
   }
 
-  /** Nobody else may complete the result. */
-  CompletableFuture<Step> fetch(RowTransport.Scans scans) {
+  /**
+   * Nobody else may complete the result.
+   *
+   * @param timeouts asked at the start, and again after each stretch with no cell in it
+   */
+  CompletableFuture<Step> fetch(Supplier<RowTransport.Scans> timeouts) {
+    RowTransport.Scans scans = timeouts.get();
     var fresh = new Promise<Step>();
     CompletableFuture<Step> running;
     do {
@@ -87,7 +95,7 @@ final class PageFetch {
         return running;
       }
     } while (!latestTry.compareAndSet(running, fresh));
-    ask(fresh, scans);
+    ask(fresh, scans, timeouts);
     return fresh;
   }
 
@@ -107,13 +115,14 @@ final class PageFetch {
     return transport.scansWithOneTimeout(source.table);
   }
 
-  private void ask(Promise<Step> page, RowTransport.Scans scans) {
+  private void ask(
+      Promise<Step> page, RowTransport.Scans scans, Supplier<RowTransport.Scans> timeouts) {
     try {
       if (cursor.position() == null) {
         page.succeed(new Step(List.of(), cursor));
       } else {
         ScanRequest request = cursor.request();
-        page.follow(replyTo(request, scans), reply -> take(request, reply, page, scans));
+        page.follow(replyTo(request, scans), reply -> take(request, reply, page, scans, timeouts));
       }
     } catch (RuntimeException | VirtualMachineError e) {
       page.settle(null, e);
@@ -139,7 +148,11 @@ final class PageFetch {
   }
 
   private void take(
-      ScanRequest request, ScanReply reply, Promise<Step> page, RowTransport.Scans scans) {
+      ScanRequest request,
+      ScanReply reply,
+      Promise<Step> page,
+      RowTransport.Scans scans,
+      Supplier<RowTransport.Scans> timeouts) {
     Step step = stepAfter(request, reply);
     boolean inARow = step.cursor().isInARow();
     if (!step.rows().isEmpty() || (!inARow && afterNoRows == AfterNoRows.END_THE_PAGE)) {
@@ -150,8 +163,7 @@ final class PageFetch {
     // A stretch with no cell in it may be of any length, and is never gone over again.
     boolean wasEmpty =
         !inARow || (reply.hasCut() && reply.getRowsCount() + reply.getPackedCount() == 0);
-    boolean renews = wasEmpty && afterNoRows != AfterNoRows.GO_ON_IN_THE_SAME_TIMEOUT;
-    ask(page, renews ? scansOf(source.transport) : scans);
+    ask(page, wasEmpty ? timeouts.get() : scans, timeouts);
   }
 
   private Step stepAfter(ScanRequest request, ScanReply reply) {

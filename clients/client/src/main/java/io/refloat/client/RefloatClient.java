@@ -11,6 +11,9 @@ import io.refloat.protocol.ClusterBinding;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.RowTransport;
+import io.refloat.protocol.access.OnBehalfOf;
+import io.refloat.protocol.data.Origin;
+import io.refloat.protocol.security.Proxies;
 import io.refloat.protocol.security.TlsCredentials;
 import java.util.List;
 import java.util.Optional;
@@ -20,13 +23,14 @@ import java.util.Optional;
  * same time travel together. Data goes straight to the servers, so it keeps flowing while the
  * coordinator is away.
  *
- * <p>Futures complete on threads that the client keeps for that. A callback may block, even for
- * another answer, though that can delay other callbacks by some milliseconds.
+ * <p>Futures complete on threads that all clients of a process share. A callback may block, even
+ * for another answer, though that can delay other callbacks by some milliseconds.
  */
 public final class RefloatClient implements AutoCloseable {
   private final Network network;
   private final Environment environment;
   private final ActiveCoordinator coordinator;
+  private final String caller;
   private final Router router;
   private final RowTransport rows;
   private final Admin admin;
@@ -39,24 +43,36 @@ public final class RefloatClient implements AutoCloseable {
     this.coordinator = new ActiveCoordinator(coordinators, network, environment);
     this.network = network;
     this.environment = environment;
+    this.caller = options.caller();
+    Origin origin =
+        Origin.newBuilder()
+            .setCaller(options.caller())
+            .setLowPriority(options.lowPriority())
+            .build();
     this.router =
         new Router(
-            coordinator, network, environment, options.timeout(), options.maxOutstandingBytes());
+            coordinator,
+            network,
+            environment,
+            options.timeout(),
+            options.maxOutstandingBytes(),
+            origin);
     this.callbacks = new CallbackThreads(environment);
     this.pacer = new BatchPacer(options.maxOutstandingBytes());
     this.rows = router.transport();
     var ageLimits = new AgeLimitCheck(environment, ClockLimits.MOST_SKEW_MICROS);
-    this.admin =
-        new Admin(
-            coordinator, environment, callbacks, options.timeout(), router.receipts(), ageLimits);
+    var calls =
+        new CoordinatorCalls(coordinator, options.timeout(), router.receipts(), Proxies.ITSELF);
+    this.admin = new Admin(calls, environment, callbacks, ageLimits);
   }
 
-  private RefloatClient(RefloatClient shared, RowTransport rows) {
+  private RefloatClient(RefloatClient shared, RowTransport rows, Admin admin) {
     this.network = shared.network;
     this.environment = shared.environment;
     this.coordinator = shared.coordinator;
+    this.caller = shared.caller;
     this.router = shared.router;
-    this.admin = shared.admin;
+    this.admin = admin;
     this.callbacks = shared.callbacks;
     this.pacer = shared.pacer;
     this.rows = rows;
@@ -106,11 +122,14 @@ public final class RefloatClient implements AutoCloseable {
     return new Table(name, rows, callbacks, pacer);
   }
 
-  /** Begins a bulk load, which needs the role {@code admin}. The caller must close it. */
+  /**
+   * Begins a bulk load, which needs the role {@code admin} or a grant to own the table. The caller
+   * must close it.
+   */
   public BulkLoad beginBulkLoad(String table) {
     long id = admin.submit(OperationRequest.stageFiles(table));
     try {
-      return new BulkLoad(admin, network, environment, id, true);
+      return new BulkLoad(admin, network, environment, caller, id, true);
     } catch (RuntimeException e) {
       admin.tryToCancel(id);
       throw e;
@@ -119,12 +138,21 @@ public final class RefloatClient implements AutoCloseable {
 
   /** Takes part in the bulk load with that {@linkplain BulkLoad#id id}. */
   public BulkLoad joinBulkLoad(long id) {
-    return new BulkLoad(admin, network, environment, id, false);
+    return new BulkLoad(admin, network, environment, caller, id, false);
   }
 
   /** For drills: the same connection, with its reads and writes carried in another way. */
   public RefloatClient withTransport(RowTransport transport) {
-    return new RefloatClient(this, transport);
+    return new RefloatClient(this, transport, admin);
+  }
+
+  /**
+   * For a proxy: the same connection, whose requests have the share, the limits and the rights of
+   * {@code caller}. With TLS the cluster believes that only of a node's certificate. It costs
+   * nothing, and closing it closes this one.
+   */
+  public RefloatClient onBehalfOf(OnBehalfOf caller) {
+    return new RefloatClient(this, rows.onBehalfOf(caller), admin.onBehalfOf(caller));
   }
 
   /**

@@ -6,6 +6,7 @@ import io.refloat.client.routing.Promise;
 import io.refloat.client.routing.RequestFailure;
 import io.refloat.environment.Callbacks;
 import io.refloat.protocol.BlockingCaller;
+import io.refloat.protocol.TooNew;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
@@ -29,10 +30,14 @@ public class RefloatException extends RuntimeException {
     NOT_FOUND,
     ALREADY_EXISTS,
     TIMED_OUT,
-    /** This client, a server or the coordinator has too much waiting. See {@link #retryAfter}. */
+    /**
+     * This client, a server or the coordinator has too much waiting, or a request has waited out
+     * its time behind its caller's limit. See {@link #retryAfter}.
+     */
     OVERLOADED,
     /**
-     * The cluster's disks are full. Reads and drops still work, and writes will once there is room.
+     * The cluster's disks are full, or the table is at its limit on space. Reads and drops still
+     * work, and writes will once there is room.
      */
     STORAGE_FULL,
     /** A retry came too late for the shard to remember the first try. */
@@ -50,14 +55,16 @@ public class RefloatException extends RuntimeException {
      * RowChange#stampedByClockAhead proxy's caller} is behind.
      */
     ABORTED,
-    /** The role in this client's certificate does not allow it. */
+    /** The role in this client's certificate does not allow it, or its holder lacks a grant. */
     PERMISSION_DENIED,
     /** A bug, or the cluster has lost what this client saw acknowledged. */
     INTERNAL,
     /** The table takes no reads or writes until it is enabled. */
     TABLE_DISABLED,
     /** The table takes no writes until it is made writable. */
-    READ_ONLY
+    READ_ONLY,
+    /** An operator has paused this caller's reads or writes. */
+    PAUSED
   }
 
   /** What a failed write or submission did. */
@@ -149,6 +156,12 @@ public class RefloatException extends RuntimeException {
           : of(codeOf(given.reason()), given.mayHaveApplied(), given.getMessage());
     }
     Status status = Status.fromThrowable(failure);
+    if (status.getCode() == Status.Code.UNIMPLEMENTED) {
+      String why =
+          "%s (%s). Upgrade the cluster first"
+              .formatted(TooNew.FOR_THE_BUILD, status.getDescription());
+      return of(Code.INVALID, changes, why);
+    }
     Code code = codeOf(status.getCode());
     // An overloaded coordinator records nothing, so a copy still on its way may yet be accepted.
     boolean unsure =
@@ -165,13 +178,18 @@ public class RefloatException extends RuntimeException {
   /** Makes {@code future} fail only with a RefloatException, and complete on {@code callbacks}. */
   static <T> CompletableFuture<T> translating(
       CompletableFuture<T> future, boolean changes, Executor callbacks) {
-    return translating(future, value -> value, changes, callbacks);
+    return translating(future, value -> value, changes, callbacks, new CompletableFuture<>());
   }
 
-  /** The same with a {@code result} for its value, which must not throw. */
+  /**
+   * The same with a {@code result} for its value, which must not throw. Returns {@code translated}.
+   */
   static <T, R> CompletableFuture<R> translating(
-      CompletableFuture<T> future, Function<T, R> result, boolean changes, Executor callbacks) {
-    var translated = new CompletableFuture<R>();
+      CompletableFuture<T> future,
+      Function<T, R> result,
+      boolean changes,
+      Executor callbacks,
+      CompletableFuture<R> translated) {
     // One that has not been returned yet has no callbacks.
     Executor completer = future.isDone() ? Runnable::run : callbacks;
     Promise.whenDone(
@@ -248,6 +266,7 @@ public class RefloatException extends RuntimeException {
       case STORAGE_FULL -> Code.STORAGE_FULL;
       case TABLE_DISABLED -> Code.TABLE_DISABLED;
       case READ_ONLY -> Code.READ_ONLY;
+      case PAUSED -> Code.PAUSED;
       case OVERLOADED -> Code.OVERLOADED;
       case FORGOTTEN -> Code.FORGOTTEN;
       case WRITES_LOST -> Code.INTERNAL;

@@ -200,6 +200,14 @@ public final class RowChange {
   }
 
   /**
+   * Adds one to the result's {@linkplain WriteResult#counters counters}: the timestamp that the
+   * server gives to this change's puts that have none. It needs cluster version 12.
+   */
+  public RowChange readPickedTime() {
+    return add(Mutation.newBuilder().setReadPickedTime(true));
+  }
+
+  /**
    * Adds one to the result's {@linkplain WriteResult#values values}: that of the cell's newest
    * version, as the mutations so far have left it, or an empty one. If they have over 256 KB
    * together, the change fails with a {@link ValueTooLargeException}. It needs cluster version 11.

@@ -149,11 +149,25 @@ public final class Table {
 
   /**
    * The same table, for a caller that waits for its answers before it sends more, as the blocking
-   * methods do. Its requests do not linger for others to join them, and its futures complete on the
-   * network's threads. So their callbacks must never block, or they hold up the whole process.
+   * methods do. Its writes wait neither for others nor for a server's beat, and its futures
+   * complete on the network's threads. So their callbacks must never block, or they hold up the
+   * whole process.
    */
   public Table awaited() {
     return new Table(name, router.awaited(), Runnable::run, pacer, pieceListener, caller);
+  }
+
+  /**
+   * The same table, for a caller that bounds what it has unanswered, and would rather be late than
+   * refused. What a server sheds is sent again until the timeout, as in {@link #writeAll}. Its
+   * writes wait neither for others nor for a server's beat.
+   */
+  public Table waitingOutOverload() {
+    return new Table(name, router.inBulk(), callbacks, pacer, pieceListener, caller);
+  }
+
+  private Table inBulk() {
+    return awaited().waitingOutOverload();
   }
 
   public WriteResult write(RowChange change) {
@@ -172,13 +186,14 @@ public final class Table {
   /**
    * Like {@link #writeAllAsync}, but waits for all, and throws a {@link BatchException}. A batch of
    * any length paces itself by the client's memory, and each change has its own timeout. Once none
-   * has succeeded for a whole timeout, those that have not been begun fail too.
+   * has succeeded for a whole timeout, those that have not been begun fail too. It waits out a
+   * server's overload.
    */
   public List<WriteResult> writeAll(List<RowChange> changes) {
     var results = new ArrayList<WriteResult>(changes.size());
     var failures = new TreeMap<Integer, RefloatException>();
     var left = new CompletableFuture<Boolean>();
-    var batch = new WriteBatch(changes, awaited().pinned().alsoAbandoningWritesWhen(left)::sendAll);
+    var batch = new WriteBatch(changes, inBulk().pinned().alsoAbandoningWritesWhen(left)::sendAll);
     try (BatchPacer.Window window = pacer.open(batch, router)) {
       BlockingCaller.sendAll(window::sendPart);
       window.sendRest();
@@ -276,7 +291,7 @@ public final class Table {
    */
   public List<Optional<Row>> getAll(List<ByteString> rows, Cells cells) {
     rows.forEach(RowChange::checkedKey);
-    Table batch = awaited().pinned();
+    Table batch = inBulk().pinned();
     var found = new ArrayList<Optional<Row>>(rows.size());
     // In parts, so that no number of rows exceeds the client's memory for unanswered requests.
     for (List<ByteString> part : Lists.partition(rows, getsAtOnce(rows, cells))) {
@@ -329,8 +344,10 @@ public final class Table {
     }
     // It needs no pin: the server has the row begun again if its table or families have changed.
     ScanCursor start = ScanCursor.atStartOf(Scan.row(row.getKey()).select(cells));
-    var fetch = new PageFetch(pageSource(), PageFetch.AfterNoRows.GO_ON_IN_THE_SAME_TIMEOUT, start);
-    whole.follow(fetch.fetch(pieces), page -> whole.succeed(page.rows().stream().findFirst()));
+    var fetch = new PageFetch(pageSource(), PageFetch.AfterNoRows.GO_ON, start);
+    // A get keeps its one timeout, however little of its row matches.
+    whole.follow(
+        fetch.fetch(() -> pieces), page -> whole.succeed(page.rows().stream().findFirst()));
   }
 
   /**
@@ -339,6 +356,14 @@ public final class Table {
    */
   public Scanner scan(Scan scan) {
     return new Scanner(pinned().pageSource(), scan);
+  }
+
+  /**
+   * For statistics: how many shards have keys of a range that is not empty, by the map that this
+   * client holds. It asks nobody, so before the table's first answer it gives one.
+   */
+  public int knownShardsIn(RowRange range) {
+    return router.knownShardsIn(name, range.start().toByteArray(), range.end().toByteArray());
   }
 
   private PageFetch.Source pageSource() {
@@ -368,7 +393,8 @@ public final class Table {
   }
 
   private CompletableFuture<WriteResult> resultOf(CompletableFuture<Outcome> answer) {
-    return RefloatException.translating(answer, Table::resultOf, true, callbacks);
+    return RefloatException.translating(
+        answer, Table::resultOf, true, callbacks, new WatchedFuture<>(router::noteBlockedCaller));
   }
 
   private static WriteResult resultOf(Outcome outcome) {

@@ -1,5 +1,6 @@
 package io.refloat.client;
 
+import io.refloat.protocol.admin.TableSummary;
 import io.refloat.protocol.table.Granularity;
 import io.refloat.protocol.table.TableSettings;
 import java.util.Collections;
@@ -15,6 +16,16 @@ public record TableInfo(
     int shards,
     Granularity granularity,
     Settings settings) {
+  static TableInfo of(TableSummary summary) {
+    return new TableInfo(
+        summary.getSchema().getId(),
+        summary.getSchema().getName(),
+        summary.getSchema().getFamiliesList().stream().map(Family::of).toList(),
+        summary.getShards(),
+        summary.getSchema().getGranularity(),
+        Settings.of(summary.getSchema().getSettings()));
+  }
+
   /** What the table allows, and the text that users keep with it, in order of key. */
   public record Settings(boolean disabled, boolean readOnly, Map<String, String> attributes) {
     static Settings of(TableSettings message) {

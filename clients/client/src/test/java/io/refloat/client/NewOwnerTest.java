@@ -35,7 +35,11 @@ class NewOwnerTest {
         scene -> {
           List<CompletableFuture<WriteResult>> backlog = scene.saveUp(100);
           scene.pass(ofSeconds(3));
-          assertThat(scene.heir.changes()).map(Change::getNumber).containsOnly(2L);
+          List<Long> sent = scene.heir.changes().stream().map(Change::getNumber).toList();
+          assertThat(sent.subList(0, 8))
+              .as("the first few, together")
+              .containsExactly(2L, 3L, 4L, 5L, 6L, 7L, 8L, 9L);
+          assertThat(sent.subList(8, sent.size())).containsOnly(2L);
 
           scene.finishOpening();
           scene.cluster.opened();

@@ -1,5 +1,6 @@
 package io.refloat.client;
 
+import static com.google.protobuf.ByteString.copyFromUtf8;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,59 +9,162 @@ import io.grpc.Status;
 import io.refloat.client.RefloatException.Code;
 import io.refloat.client.RefloatException.Effect;
 import io.refloat.client.ScriptedCluster.Server;
-import io.refloat.knownbug.KnownBug;
-import io.refloat.protocol.admin.ShardLocation;
+import io.refloat.protocol.data.Origin;
 import io.refloat.protocol.data.Outcome;
 import io.refloat.protocol.data.Refusal;
+import io.refloat.protocol.data.ScanReply;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
-/** A server does 1,000 writes a second, and holds its client back from any more. */
+/** What a client tells a server of its load, and what it does when that server sheds. */
 class OverloadTest {
-  private static final Duration TIMEOUT = ofSeconds(4);
-  private static final int CAPACITY = 1_000;
-  private static final int HINT_MILLIS = 100;
-
-  private final List<RefloatException> failures = new ArrayList<>();
-  private Duration slowestFailure = Duration.ZERO;
-  private int capacity = CAPACITY;
-  private int answered;
-  private long period;
-  private int doneInPeriod;
+  private static final Duration HINT = ofSeconds(1);
+  private static final Outcome APPLIED = Outcome.getDefaultInstance();
 
   @Test
-  void whatALastingOverloadWouldLetTimeOutIsRefusedAtOnceWithAHint() {
+  void aFewShedWritesAreTriedAgainAfterTheHintAndTheRestEndAtOnce() {
     run(
         (driver, table, server) -> {
-          offer(driver, table, 3 * CAPACITY, 10);
-          driver.sleep(TIMEOUT);
+          server.onChange = _ -> shed(1_000);
+          var writes = table.writeAllAsync(puts(100));
+          driver.sleep(ofMillis(100));
+          server.onChange = _ -> APPLIED;
 
-          assertThat(answered).isBetween(10 * CAPACITY, 13 * CAPACITY);
-          assertThat(slowestFailure).isZero();
-          assertThat(failures)
-              .hasSize(30 * CAPACITY - answered)
-              .allMatch(it -> it.code() == Code.OVERLOADED && it.effect() == Effect.NONE)
-              .allMatch(it -> it.retryAfter().isPresent());
+          assertThat(writes.stream().filter(CompletableFuture::isDone))
+              .hasSize(90)
+              .allSatisfy(write -> assertRefused(write, HINT));
+          driver.sleep(ofMillis(800));
+          assertThat(server.changes()).hasSize(100);
+          driver.sleep(ofMillis(200));
+          assertThat(writes.stream().filter(it -> it.state() == CompletableFuture.State.SUCCESS))
+              .hasSize(10);
+          assertThat(server.requests.getLast().getOrigin().getWaitedList()).containsOnly(0);
         });
   }
 
   @Test
-  void aBacklogThatAStallHasLeftIsWorkedOffWithNoRefusal() {
+  void tenAnswersEarnOneRetry() {
     run(
         (driver, table, server) -> {
-          server.node.pause();
-          offer(driver, table, CAPACITY * 9 / 10, 3);
-          server.node.resume();
-          offer(driver, table, CAPACITY / 2, 8);
-          driver.sleep(ofSeconds(1));
+          spendTheBudget(driver, table, server);
+          table.writeAll(puts(30));
 
-          assertThat(failures).isEmpty();
+          server.onChange = _ -> shed(1_000);
+          var writes = table.writeAllAsync(puts(100));
+          driver.sleep(ofMillis(100));
+
+          assertThat(writes.stream().filter(it -> !it.isDone())).hasSize(4);
+        });
+  }
+
+  @Test
+  void untilTheHintHasPassedTheServerGetsOnlyTheShareThatItWants() {
+    run(
+        (driver, table, server) -> {
+          server.onChange = _ -> shed(200);
+          var _ = table.writeAsync(put("first"));
+          driver.sleep(ofMillis(100));
+          server.onChange = _ -> APPLIED;
+
+          var writes = table.writeAllAsync(puts(1_000));
+          driver.sleep(ofMillis(100));
+
+          assertThat(server.changes()).hasSizeBetween(150, 250);
+          assertThat(writes.stream().filter(CompletableFuture::isCompletedExceptionally))
+              .hasSize(1_001 - server.changes().size())
+              .allSatisfy(write -> assertRefused(write, HINT.minusMillis(100)));
+          assertThat(table.get("another kind")).isEmpty();
+          driver.sleep(HINT);
+          assertThat(table.writeAllAsync(puts(1_000))).allMatch(it -> it.join().applied());
+        });
+  }
+
+  @Test
+  void aWriteThatMayHaveBeenAppliedIsNotGivenUpWithoutABudget() {
+    run(
+        (driver, table, server) -> {
+          spendTheBudget(driver, table, server);
+          var uncertain = Refusal.newBuilder().setReason(Refusal.Reason.UNCERTAIN);
+          var script =
+              List.of(
+                      Outcome.newBuilder().setRefusal(uncertain).build(),
+                      shed(1_000),
+                      shed(1_000),
+                      APPLIED)
+                  .iterator();
+          server.onChange = _ -> script.next();
+
+          assertThat(table.write(put("a")).applied()).isTrue();
+        });
+  }
+
+  @Test
+  void aBlockingBatchWaitsAnOverloadOut() {
+    run(
+        (driver, table, server) -> {
+          long start = driver.nanos();
+          server.onChange = _ -> driver.since(start).toSeconds() < 3 ? shed(0) : APPLIED;
+
+          assertThat(table.writeAll(puts(100))).hasSize(100);
+          assertThat(server.changes()).hasSize(400);
+        });
+  }
+
+  @Test
+  void soDoesABlockingScanAfterAStretchWithNoRows() {
+    run(
+        (driver, table, server) -> {
+          long start = driver.nanos();
+          server.onScan =
+              request -> {
+                if (request.getRange().getStart().isEmpty()) {
+                  return ScanReply.newBuilder().setResumeAt(copyFromUtf8("m")).build();
+                }
+                return driver.since(start).toSeconds() < 30
+                    ? ScanReply.newBuilder().setRefusal(shed(0).getRefusal()).build()
+                    : ScanReply.getDefaultInstance();
+              };
+
+          assertThat(table.scan(Scan.all()).stream().toList()).isEmpty();
+          assertThat(driver.since(start)).isGreaterThanOrEqualTo(ofSeconds(30));
+        });
+  }
+
+  @Test
+  void aServerIsToldOfABacklogThatItHasCausedButNotOfAnOutages() {
+    run(
+        (driver, table, server) -> {
+          server.creditBytes = 1;
+          table.write(put("credit"));
+          server.requests.clear();
+          server.node.pause();
+          var writes = table.awaited().writeAllAsync(puts(3));
+          driver.sleep(ofSeconds(1));
+          server.node.resume();
+          writes.forEach(CompletableFuture::join);
+
+          List<Origin> origins = server.requests.stream().map(it -> it.getOrigin()).toList();
+          assertThat(origins).extracting(Origin::getOffered).containsExactly(3, 0, 0);
+          assertThat(origins.getLast().getWaited(0)).isBetween(1_000, 1_100);
+          assertThat(origins).allMatch(it -> it.getCaller().equals("tests") && it.getLowPriority());
+
+          server.node.pause();
+          writes = table.awaited().writeAllAsync(puts(3));
+          driver.sleep(ofSeconds(1));
+          Server heir = server.cluster().addServer();
+          server.cluster().assign(1, "", "", heir);
+          writes.forEach(CompletableFuture::join);
+
+          assertThat(heir.requests)
+              .flatExtracting(it -> it.getOrigin().getWaitedList())
+              .containsExactly(0, 0, 0);
+          assertThat(heir.requests).allMatch(it -> it.getOrigin().getOffered() == 0);
         });
   }
 
@@ -96,153 +200,55 @@ class OverloadTest {
         });
   }
 
-  /** At half of the capacity, a queue takes twice its length to work off. */
-  @Test
-  void aLastingOverloadLeavesOnlyAShortQueueBehind() {
-    run(
-        (driver, table, server) -> {
-          offer(driver, table, 3 * CAPACITY, 10);
-          offer(driver, table, CAPACITY / 2, 2);
-
-          long sent = driver.nanos();
-          table.write(RowChange.of("after").put("f", "q", "v"));
-          assertThat(driver.since(sent)).isLessThan(ofMillis(2 * HINT_MILLIS));
-        });
-  }
-
-  @Test
-  @KnownBug(id = "N55", failsWith = "a write ten seconds after the overload")
-  void soDoesOneThatIsShorterThanTheDefaultTimeout() {
-    capacity = CAPACITY / 5;
-    run(
-        ClientOptions.DEFAULT,
-        (driver, table, server) -> {
-          offer(driver, table, 3 * capacity, 30);
-          offer(driver, table, capacity / 2, 10);
-          long sent = driver.nanos();
-          table.write(RowChange.of("after").put("f", "q", "v"));
-
-          assertThat(driver.since(sent))
-              .as("a write ten seconds after the overload")
-              .isLessThan(ofMillis(2 * HINT_MILLIS));
-        });
-  }
-
-  /** The heir is cold, so for a while it does less than is offered. */
-  @Test
-  void theBacklogOfAnOutageIsNotTakenForOverloadWhileEveryRequestCanBeInTime() {
-    run(
-        (driver, table, server) -> {
-          server.cluster().assign(1, "", "", server, ShardLocation.State.OPENING);
-          server.node.pause();
-          driver.sleep(ofMillis(100));
-          offer(driver, table, CAPACITY, 2);
-          server.node.resume();
-          server.cluster().opened();
-          offer(driver, table, CAPACITY * 12 / 10, 3);
-          driver.sleep(TIMEOUT);
-
-          assertThat(failures).isEmpty();
-        });
-  }
-
-  /** As when every disk is very slow for a while. */
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
-  void aSlowSpellUnderTheUsualLoadIsWaitedOutWithNoRefusal(int seconds) {
-    run(
-        (driver, table, _) -> {
-          offer(driver, table, CAPACITY / 2, 2);
-          capacity = CAPACITY / 20;
-          offer(driver, table, CAPACITY / 2, seconds);
-          capacity = CAPACITY;
-          offer(driver, table, CAPACITY / 2, 4);
-          driver.sleep(TIMEOUT);
-
-          assertThat(failures).isEmpty();
-        });
-  }
-
-  @Test
-  void aServerThatStaysSlowIsOverloadedAfterAll() {
-    run(
-        (driver, table, _) -> {
-          offer(driver, table, CAPACITY / 2, 2);
-          capacity = CAPACITY / 10;
-          offer(driver, table, CAPACITY / 2, 10);
-          failures.clear();
-          answered = 0;
-          offer(driver, table, CAPACITY / 2, 4);
-
-          assertThat(answered).isGreaterThan(3 * capacity);
-          assertThat(failures).isNotEmpty().allMatch(it -> it.code() == Code.OVERLOADED);
-        });
-  }
-
-  @Test
-  void aLoadThatHasGrownIsRefusedBeforeAnythingTimesOut() {
-    run(
-        (driver, table, _) -> {
-          offer(driver, table, CAPACITY * 9 / 10, 3);
-          offer(driver, table, 3 * CAPACITY, 6);
-          driver.sleep(TIMEOUT);
-
-          assertThat(failures).isNotEmpty().allMatch(it -> it.code() == Code.OVERLOADED);
-        });
-  }
-
-  private void offer(SimulatedNode driver, Table table, int perSecond, int seconds)
+  /** Leaves what its ten retries have earned, which is one more. */
+  private static void spendTheBudget(SimulatedNode driver, Table table, Server server)
       throws InterruptedException {
-    for (int i = 0; i < perSecond * seconds; i++) {
-      long sent = driver.nanos();
-      var _ =
-          table
-              .writeAsync(RowChange.of("r" + i).put("f", "q", "v"))
-              .whenComplete((_, failure) -> note(failure, driver.since(sent)));
-      if ((i + 1) % (perSecond / 100) == 0) {
-        driver.sleep(ofMillis(10));
-      }
-    }
+    server.onChange = _ -> shed(1_000);
+    var _ = table.writeAllAsync(puts(10));
+    driver.sleep(ofMillis(100));
+    server.onChange = _ -> APPLIED;
+    driver.sleep(HINT.multipliedBy(2));
   }
 
-  private void note(Throwable failure, Duration took) {
-    if (failure instanceof RefloatException refused) {
-      failures.add(refused);
-      slowestFailure = took.compareTo(slowestFailure) > 0 ? took : slowestFailure;
-    } else {
-      answered++;
-    }
+  private static void assertRefused(CompletableFuture<?> write, Duration about) {
+    var refusal = (RefloatException) write.exceptionNow();
+    assertThat(refusal.code()).isEqualTo(Code.OVERLOADED);
+    assertThat(refusal.effect()).isEqualTo(Effect.NONE);
+    assertThat(refusal.retryAfter().orElseThrow()).isCloseTo(about, ofMillis(20));
   }
 
-  private Outcome serve(Duration now) {
-    long current = now.toMillis() / HINT_MILLIS;
-    doneInPeriod = current == period ? doneInPeriod + 1 : 1;
-    period = current;
-    var full =
-        Refusal.newBuilder()
-            .setReason(Refusal.Reason.OVERLOADED)
-            .setHoldBack(true)
-            .setRetryAfterMillis((int) (HINT_MILLIS - now.toMillis() % HINT_MILLIS));
-    return doneInPeriod <= capacity * HINT_MILLIS / 1_000
-        ? Outcome.getDefaultInstance()
-        : Outcome.newBuilder().setRefusal(full).build();
+  private static Outcome shed(int wantedPerMille) {
+    return Outcome.newBuilder()
+        .setRefusal(
+            Refusal.newBuilder()
+                .setReason(Refusal.Reason.OVERLOADED)
+                .setShed(true)
+                .setWantedPerMille(wantedPerMille)
+                .setRetryAfterMillis((int) HINT.toMillis()))
+        .build();
   }
 
-  private void run(Script script) {
-    run(ClientOptions.DEFAULT.withTimeout(TIMEOUT), script);
+  private static RowChange put(String row) {
+    return RowChange.of(row).put("f", "q", "v");
   }
 
-  private void run(ClientOptions options, Script script) {
+  private static List<RowChange> puts(int count) {
+    return IntStream.range(0, count).mapToObj(i -> put("r" + i)).toList();
+  }
+
+  private static void run(Script script) {
     Simulation.run(
         1,
         simulation -> {
           var cluster = new ScriptedCluster(simulation);
           Server server = cluster.addServer();
-          server.creditBytes = 32 << 10;
-          server.onChange = _ -> serve(simulation.elapsed());
           cluster.assign(1, "", "", server);
-          Table table = cluster.connect(options).table("t");
-          table.write(RowChange.of("warm").put("f", "q", "v"));
+          Table table =
+              cluster
+                  .connect(ClientOptions.DEFAULT.withCaller("tests").withLowPriority(true))
+                  .table("t");
+          table.write(put("warm"));
+          server.requests.clear();
           script.run(simulation.driver(), table, server);
         });
   }

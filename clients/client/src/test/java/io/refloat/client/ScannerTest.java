@@ -277,7 +277,8 @@ class ScannerTest {
           cut.getRowBuilder().setKey(copyFromUtf8("c")).setMore(true);
           server.onGet = _ -> cut.build();
 
-          assertThatThrownBy(() -> cluster.table().get("c")).hasMessageContaining("no answer");
+          assertThatThrownBy(() -> withSeventySeconds(cluster).get("c"))
+              .hasMessageContaining("no answer");
 
           assertThat(simulation.elapsed().toSeconds()).isEqualTo(70);
           assertThat(deadlines).allMatch(deadline -> deadline.toSeconds() <= 70);
@@ -298,7 +299,8 @@ class ScannerTest {
                       : page(request);
           answerEvery(Duration.ofSeconds(30), server, simulation, new ArrayList<>());
 
-          assertThatThrownBy(() -> cluster.table().scan(Scan.prefix("c")).stream().toList())
+          assertThatThrownBy(
+                  () -> withSeventySeconds(cluster).scan(Scan.prefix("c")).stream().toList())
               .hasMessageContaining("no answer");
 
           assertThat(simulation.elapsed().toSeconds()).isEqualTo(70);
@@ -313,7 +315,7 @@ class ScannerTest {
           var cluster = new ScriptedCluster(simulation);
           answerEvery(
               Duration.ofSeconds(30), serverOfCells(cluster), simulation, new ArrayList<>());
-          Scanner scanner = cluster.table().scan(Scan.prefix("c"));
+          Scanner scanner = withSeventySeconds(cluster).scan(Scan.prefix("c"));
 
           assertThatThrownBy(() -> scanner.iterator().next()).hasMessageContaining("no answer");
 
@@ -472,5 +474,9 @@ class ScannerTest {
       reply.getCutBuilder().setQualifier(row.getCells(1).getQualifier());
     }
     return reply.setResumeAt(copyFromUtf8(row.getMore() ? key : key + "\0")).build();
+  }
+
+  private static Table withSeventySeconds(ScriptedCluster cluster) {
+    return cluster.connect(ClientOptions.DEFAULT.withTimeout(Duration.ofSeconds(70))).table("t");
   }
 }

@@ -39,6 +39,7 @@ import io.refloat.protocol.table.KeyRange;
 import io.refloat.protocol.table.TableSchema;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -179,6 +180,9 @@ final class ScriptedCluster {
     int creditBytes;
     int clusterVersion;
 
+    /** Unless this is zero, patient writes are answered on its next multiple. */
+    Duration beat = Duration.ZERO;
+
     /** Answers to writes are held until this is complete. */
     CompletableFuture<Boolean> answers = completedFuture(true);
 
@@ -194,7 +198,7 @@ final class ScriptedCluster {
           new Routes()
               .add(
                   DataGrpc.getWriteMethod(),
-                  request -> completedFuture(write(request)).thenCombine(answers, (it, _) -> it))
+                  request -> onTheBeat(request, write(request)).thenCombine(answers, (it, _) -> it))
               .add(DataGrpc.getReadMethod(), request -> completedFuture(read(request)))
               .add(DataGrpc.getScanMethod(), request -> completedFuture(onScan.apply(request)));
       node.network().listen(address, routes);
@@ -208,6 +212,17 @@ final class ScriptedCluster {
 
     List<Change> changes() {
       return requests.stream().flatMap(request -> request.getChangesList().stream()).toList();
+    }
+
+    private CompletableFuture<WriteReply> onTheBeat(WriteRequest request, WriteReply reply) {
+      if (beat.isZero() || !request.getPatient()) {
+        return completedFuture(reply);
+      }
+      var later = new CompletableFuture<WriteReply>();
+      node.after(
+          Duration.ofNanos(Math.floorMod(-node.nanos(), beat.toNanos())),
+          () -> later.complete(reply));
+      return later;
     }
 
     private ReadReply read(ReadRequest request) {

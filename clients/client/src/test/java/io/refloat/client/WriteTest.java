@@ -67,7 +67,6 @@ class WriteTest {
 
   /** Some troubles take 31 s to detect, and a shard may be offline for 60 s from then. */
   @Test
-  @KnownBug(id = "TO1", failsWith = "TIMED_OUT")
   void theDefaultTimeoutOutlastsTheSlowestDetectionAndRecovery() {
     run(
         (simulation, cluster, server) -> {
@@ -106,7 +105,7 @@ class WriteTest {
           assertThat(heir.changes())
               .map(WriteTest::withoutTimeLeft)
               .containsExactly(withoutTimeLeft(server.changes().getLast()));
-          assertThat(heir.changes().getFirst().getTimeoutMillis()).isBetween(67_900, 68_000);
+          assertThat(heir.changes().getFirst().getTimeoutMillis()).isBetween(97_900, 98_000);
         });
   }
 

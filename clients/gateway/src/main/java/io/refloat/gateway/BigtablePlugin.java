@@ -42,9 +42,9 @@ public final class BigtablePlugin implements GatewayPlugin {
     var names = new ResourceNames(settings.instance());
     var calls = new CallDispatcher(client, settings.memoryBytes(), environment);
     addData(calls, client, names, network.version(), environment);
-    var tables = new TableAdminHandlers(client.admin(), names);
+    var tables = new TableAdminHandlers(client, names);
     addAdmin(calls, tables);
-    addBackups(calls, new BackupHandlers(client.admin(), tables, names, environment));
+    addBackups(calls, new BackupHandlers(tables, names, environment));
 
     var ready = new AtomicBoolean();
     var self = DescribeReply.newBuilder().setName(settings.name()).setRack(settings.rack()).build();

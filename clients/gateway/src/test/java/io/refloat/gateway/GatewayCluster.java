@@ -8,8 +8,8 @@ import com.google.cloud.bigtable.data.v2.BigtableDataSettings;
 import com.google.cloud.bigtable.data.v2.stub.metrics.NoopMetricsProvider;
 import io.grpc.ManagedChannel;
 import io.grpc.netty.NettyChannelBuilder;
-import io.refloat.client.ClientOptions;
 import io.refloat.client.RefloatClient;
+import io.refloat.drill.clients.DrillClients;
 import io.refloat.localcluster.ClusterShape;
 import io.refloat.localcluster.LocalCluster;
 import io.refloat.localcluster.Node;
@@ -53,7 +53,7 @@ final class GatewayCluster implements AutoCloseable {
         own(new ThrowawayCluster(Path.of("target", "clusters"), shape.withGateways(2))).cluster();
     local.tune(tuning);
     local.up(_ -> {});
-    direct = own(RefloatClient.connect(local.layout().coordinators(), ClientOptions.DEFAULT));
+    direct = own(RefloatClient.connect(local.layout().coordinators(), DrillClients.OPTIONS));
     clients = local.layout().gateways().stream().map(this::connect).toList();
     admin = own(BigtableTableAdminClient.create(adminSettings()));
   }

@@ -15,12 +15,12 @@ import com.google.bigtable.v2.ReadRowsRequest;
 import com.google.protobuf.ByteString;
 import io.grpc.Metadata;
 import io.grpc.stub.MetadataUtils;
-import io.refloat.client.ClientOptions;
 import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.RowChange;
 import io.refloat.client.Table;
+import io.refloat.drill.clients.DrillClients;
 import io.refloat.environment.Metrics;
 import io.refloat.knownbug.KnownBug;
 import io.refloat.localcluster.Layout;
@@ -235,7 +235,7 @@ class LowRolesTest {
   }
 
   private static RefloatClient clientOf(AccessRole role) {
-    return RefloatClient.connect(layout.coordinators(), ClientOptions.DEFAULT, credentialsOf(role));
+    return RefloatClient.connect(layout.coordinators(), DrillClients.OPTIONS, credentialsOf(role));
   }
 
   private static GrpcNetwork networkOf(AccessRole role) {

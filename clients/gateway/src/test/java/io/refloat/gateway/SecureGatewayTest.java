@@ -59,13 +59,13 @@ class SecureGatewayTest {
           Map.entry(BigtableTableAdminGrpc.getGetBackupMethod(), AccessRole.MONITOR),
           Map.entry(BigtableTableAdminGrpc.getListBackupsMethod(), AccessRole.MONITOR),
           Map.entry(BackupHandlers.GET_OPERATION, AccessRole.MONITOR),
-          Map.entry(BigtableTableAdminGrpc.getCreateBackupMethod(), AccessRole.ADMIN),
-          Map.entry(BigtableTableAdminGrpc.getUpdateBackupMethod(), AccessRole.ADMIN),
-          Map.entry(BigtableTableAdminGrpc.getDeleteBackupMethod(), AccessRole.ADMIN),
-          Map.entry(BigtableTableAdminGrpc.getRestoreTableMethod(), AccessRole.ADMIN),
-          Map.entry(BigtableTableAdminGrpc.getCreateTableMethod(), AccessRole.ADMIN),
-          Map.entry(BigtableTableAdminGrpc.getDeleteTableMethod(), AccessRole.ADMIN),
-          Map.entry(BigtableTableAdminGrpc.getModifyColumnFamiliesMethod(), AccessRole.ADMIN));
+          Map.entry(BigtableTableAdminGrpc.getCreateBackupMethod(), AccessRole.READ_WRITE),
+          Map.entry(BigtableTableAdminGrpc.getUpdateBackupMethod(), AccessRole.READ_WRITE),
+          Map.entry(BigtableTableAdminGrpc.getDeleteBackupMethod(), AccessRole.READ_WRITE),
+          Map.entry(BigtableTableAdminGrpc.getRestoreTableMethod(), AccessRole.READ_WRITE),
+          Map.entry(BigtableTableAdminGrpc.getCreateTableMethod(), AccessRole.READ_WRITE),
+          Map.entry(BigtableTableAdminGrpc.getDeleteTableMethod(), AccessRole.READ_WRITE),
+          Map.entry(BigtableTableAdminGrpc.getModifyColumnFamiliesMethod(), AccessRole.READ_WRITE));
 
   private static final List<ManagedChannel> channels = new ArrayList<>();
 

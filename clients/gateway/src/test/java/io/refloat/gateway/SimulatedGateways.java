@@ -9,8 +9,8 @@ import com.google.bigtable.v2.Mutation;
 import com.google.protobuf.ByteString;
 import io.grpc.Attributes;
 import io.grpc.Metadata;
-import io.refloat.client.ClientOptions;
 import io.refloat.client.RefloatClient;
+import io.refloat.drill.clients.DrillClients;
 import io.refloat.environment.ClusterVersion;
 import io.refloat.gateway.admin.TableAdminHandlers;
 import io.refloat.gateway.calls.CallDispatcher;
@@ -131,10 +131,10 @@ final class SimulatedGateways {
 
   CallDispatcher add(String name, long memoryBytes) {
     SimulatedNode node = nodeOf(name);
-    var client = RefloatClient.connect(List.of(STORE), ClientOptions.DEFAULT, node.network(), node);
+    var client = RefloatClient.connect(List.of(STORE), DrillClients.OPTIONS, node.network(), node);
     var names = new ResourceNames(Optional.empty());
     var writes = new WriteHandlers(client, names, node.network().version(), node);
-    var tables = new TableAdminHandlers(client.admin(), names);
+    var tables = new TableAdminHandlers(client, names);
     var calls = new CallDispatcher(client, memoryBytes, node);
     calls.addUnary(BigtableGrpc.getMutateRowMethod(), writes::mutateRow);
     calls.addStreaming(BigtableGrpc.getMutateRowsMethod(), writes::mutateRows);

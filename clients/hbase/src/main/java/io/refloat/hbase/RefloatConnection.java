@@ -56,7 +56,7 @@ public final class RefloatConnection implements Connection {
 
   @Override
   public TableBuilder getTableBuilder(TableName name, @Nullable ExecutorService pool) {
-    return new RefloatTableBuilder(this, new TableCalls(link, name), options);
+    return new RefloatTableBuilder(this, new TableCalls(link, name).paced(), options);
   }
 
   @Override

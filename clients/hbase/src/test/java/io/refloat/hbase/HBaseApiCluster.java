@@ -76,7 +76,7 @@ public final class HBaseApiCluster implements AutoCloseable {
   }
 
   /** It has the families {@link #F} and {@link #G}, which keep so many versions. */
-  Table newTable(int versions, byte[]... splits) {
+  public Table newTable(int versions, byte[]... splits) {
     TableName name = TableName.valueOf("t" + TABLES.incrementAndGet());
     var table = TableDescriptorBuilder.newBuilder(name);
     for (byte[] family : new byte[][] {F, G}) {

@@ -4,12 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.client.Admin;
+import io.refloat.client.Cells;
 import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.RowChange;
 import io.refloat.client.Scan;
 import io.refloat.client.Table;
+import io.refloat.protocol.table.Granularity;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -78,6 +80,21 @@ class LiveCopyTest {
     copy(sources, "again");
 
     assertThat(rows()).containsExactly("corrected=new", "untouched=old");
+  }
+
+  @Test
+  void itCopiesATimestampThatIsTooLargeForMicroseconds(@TempDir Path sources) throws Exception {
+    direct.admin().run(OperationRequest.dropTable(name).purging());
+    List<Family> families = List.of(Family.named("f"));
+    direct
+        .admin()
+        .run(OperationRequest.createTable(name, families, List.of(), Granularity.ANY_MILLIS));
+
+    copy(sources, "reversed");
+
+    assertThat(direct.table(name).scan(Scan.all().select(Cells.NEWEST.inMillis())))
+        .extracting(it -> it.cells().get(0).timestamp())
+        .containsExactly(Long.MAX_VALUE - 5, Long.MAX_VALUE - 5);
   }
 
   /** Runs LiveCopy.java with the example, on the client as it is before shading. */

@@ -78,6 +78,18 @@ class ScannerTest {
   }
 
   @Test
+  void metricsCountTheRegionsThatAScanEntersEvenIfTheyAreEmpty() throws IOException {
+    putRows(4);
+
+    assertThat(regionsOf(new Scan().setCaching(1))).isEqualTo(3);
+    assertThat(regionsOf(new Scan().setCaching(1).setReversed(true))).isEqualTo(3);
+    assertThat(regionsOf(new Scan().setLimit(2))).isEqualTo(1);
+    assertThat(regionsOf(new Scan().setLimit(3))).isEqualTo(2);
+    assertThat(regionsOf(new Scan().setLimit(2).setReversed(true))).isEqualTo(2);
+    assertThat(regionsOf(new Scan().withStartRow(key(2)).withStopRow(key(7_000)))).isEqualTo(1);
+  }
+
+  @Test
   void aFilterSeesAWideRowAsOneThoughItsLastPiecesHaveNothing() throws IOException {
     putWideRow(F);
     var early = new QualifierFilter(CompareOperator.LESS, new BinaryComparator(key(900)));
@@ -188,6 +200,10 @@ class ScannerTest {
               .mapToObj(i -> new Put(key(1)).addColumn(family, key(i), new byte[4_000]))
               .toList());
     }
+  }
+
+  private long regionsOf(Scan scan) throws IOException {
+    return scan(scan).metrics().countOfRegions.get();
   }
 
   private Scanned scan(Scan scan) throws IOException {

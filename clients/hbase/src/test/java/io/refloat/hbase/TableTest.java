@@ -71,6 +71,22 @@ class TableTest {
   }
 
   @Test
+  void anIncrementBeneathAVersionInTheFutureAnswersWithItsStoredTimestamp() throws IOException {
+    long future = System.currentTimeMillis() + 86_400_000;
+    for (int i = 0; i < 50; i++) {
+      byte[] row = key(i);
+      table.put(new Put(row).addColumn(F, Q, 5, toBytes(1L)).addColumn(F, Q, future, toBytes(7L)));
+
+      var answer = table.increment(new Increment(row).addColumn(F, Q, 1).setTimeRange(0, 10));
+
+      var stored = table.get(new Get(row).setTimeRange(6, future));
+      assertThat(Bytes.toLong(stored.value())).isEqualTo(2);
+      assertThat(answer.rawCells()[0].getTimestamp())
+          .isEqualTo(stored.rawCells()[0].getTimestamp());
+    }
+  }
+
+  @Test
   void whatCannotBeGivenHBasesAnswerIsRefusedAndChangesNothing() throws IOException {
     Table meta = cluster.connection.getTable(TableName.META_TABLE_NAME);
 

@@ -39,6 +39,11 @@ public interface SharedStorage extends AutoCloseable {
     return StorageSpace.AMPLE;
   }
 
+  /** What this client has read since it was made, if it counts that. Never blocks. */
+  default ReadTotals readTotals() {
+    return ReadTotals.NONE;
+  }
+
   /** No more than this many bytes of new files would fit before storage is full. It may block. */
   default long measureRoom() {
     return Long.MAX_VALUE;
@@ -189,6 +194,11 @@ public interface SharedStorage extends AutoCloseable {
    * the parts that can be reached are fenced.
    */
   void delete(StoragePath path);
+
+  /** Like a {@link #delete} of each, in far fewer calls. If it fails, any of them may be gone. */
+  default void deleteAll(List<StoragePath> paths) {
+    paths.forEach(this::delete);
+  }
 
   /** The value of a counter, which starts at 0, only goes up and can never be deleted. */
   long generation(String counter);

@@ -136,6 +136,14 @@ public abstract class SharedStorageContract {
   }
 
   @Test
+  void manyNamesAreDeletedAtOnceWhetherFilesLogsOrFree() {
+    List.of("a", "b", "kept").forEach(name -> put(named(name), name));
+    storage.createLog(named("log")).close();
+    storage.deleteAll(List.of(named("a"), named("free"), named("log"), named("b"), named("a")));
+    assertThat(other.list(folder, "", 9)).containsExactly(named("kept"));
+  }
+
+  @Test
   void aLocatorOpensItsFileOnAnyClient() {
     Locator committed = Locator.fromBytes(put(path, "first").toBytes());
     for (Locator locator : List.of(committed, storage.openFile(path).locator(), Locator.NONE)) {

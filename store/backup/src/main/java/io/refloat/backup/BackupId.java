@@ -41,6 +41,20 @@ public record BackupId(String name, String attempt) {
         .map(it -> new BackupId(it.group(1), it.group(2)));
   }
 
+  /** The inverse of {@link #asBase}. */
+  static Optional<BackupId> ofBase(String text) {
+    return Optional.of(text)
+        .filter(it -> OWN.matcher(it).matches())
+        .map(
+            it ->
+                new BackupId(it.substring(0, it.indexOf('/')), it.substring(it.indexOf('/') + 1)));
+  }
+
+  /** As a later backup's header names it. */
+  String asBase() {
+    return name + "/" + attempt;
+  }
+
   static boolean isFile(String key) {
     return FILE.matcher(key).matches();
   }
@@ -61,6 +75,11 @@ public record BackupId(String name, String attempt) {
 
   String manifestKey() {
     return folder() + attempt + ".manifest";
+  }
+
+  /** An empty object, which says that a schedule's table was dropped after this backup. */
+  String droppedKey() {
+    return folder() + attempt + ".dropped";
   }
 
   String indexKey() {

@@ -36,10 +36,21 @@ public record BackupLocation(String text) {
 
   /** In a source tree, builds the add-on that this place needs, which a node cannot do itself. */
   public BackupLocation withAddOnBuilt() {
-    if (S3.matcher(text).matches()) {
+    if (isInS3()) {
       AddOns.jars("s3");
     }
     return this;
+  }
+
+  /** Whether it is {@code other} or lies below it, by their names. None with {@code ..} does. */
+  public boolean isWithin(BackupLocation other) {
+    String own = text + "/";
+    return !own.contains("/../")
+        && own.startsWith(other.text.endsWith("/") ? other.text : other.text + "/");
+  }
+
+  public boolean isInS3() {
+    return S3.matcher(text).matches();
   }
 
   /** The caller closes the result. */

@@ -1,8 +1,12 @@
 package io.refloat.backup;
 
+import io.refloat.environment.ClusterVersion;
+import io.refloat.environment.Environment;
+import io.refloat.environment.Feature;
 import io.refloat.protocol.backup.BackupFile;
 import io.refloat.protocol.backup.BackupHeader;
 import io.refloat.protocol.backup.BackupManifest;
+import io.refloat.protocol.backup.BackupPage;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -17,13 +21,14 @@ import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The backups in one place. Each is a header and an entry in the index, then its files, and last a
  * manifest, which may also name the files of earlier ones. A backup exists until all three records
  * of it are gone. Any number of clusters and commands may use a place at once, with no lock: a
  * backup stores its header before it reads another's manifest, and {@link #prune} deletes nothing
- * while a backup lacks its manifest. Thread-safe.
+ * that one which lacks its manifest could need. Thread-safe.
  */
 public final class BackupRepository implements Closeable {
   /** What a listing can tell. Only {@link #verify} reads the manifest and the files. */
@@ -34,11 +39,9 @@ public final class BackupRepository implements Closeable {
     DAMAGED
   }
 
-  private static final long MOST_HEADER_BYTES = 64 << 10;
+  private static final int REQUESTS_AT_ONCE = 16;
 
-  /** Once parsed, a manifest takes several times its size. */
-  private static final long MOST_MANIFEST_BYTES =
-      Math.min(Runtime.getRuntime().maxMemory() / 6, 1 << 30);
+  private static final long MOST_HEADER_BYTES = 64 << 10;
 
   /** A backup in a listing. The header of a damaged or unreadable one is empty. */
   public record Entry(BackupId id, State state, BackupHeader header) {}
@@ -46,26 +49,38 @@ public final class BackupRepository implements Closeable {
   private final ObjectStore store;
   private final CheckedObjects objects;
   private final BackupIndex index;
+  private final Workers workers;
+  private final BackupManifests manifests;
 
   public BackupRepository(ObjectStore store) {
+    this(store, Workers.NONE);
+  }
+
+  private BackupRepository(ObjectStore store, Workers workers) {
+    this.workers = workers;
     this.store = store;
     objects = new CheckedObjects(store);
     index = new BackupIndex(objects);
+    manifests = new BackupManifests(objects, workers);
+  }
+
+  /**
+   * The same open place, in which listing, verifying and pruning have several requests under way.
+   */
+  public BackupRepository inParallel(Environment environment) {
+    return new BackupRepository(store, Workers.of(REQUESTS_AT_ONCE, environment, "backup-upkeep"));
   }
 
   /** Oldest first. */
   public List<Entry> list() throws IOException {
     Set<String> keys = records();
-    var entries = new ArrayList<Entry>();
-    for (BackupId id : attemptsAmong(keys)) {
-      try {
-        entries.add(entry(id, keys));
-      } catch (IOException _) {
-        entries.add(new Entry(id, State.UNREADABLE, BackupHeader.getDefaultInstance()));
-      }
-    }
-    entries.sort(Comparator.comparingLong(it -> it.header().getTakenMicros()));
-    return entries;
+    return list(attemptsAmong(keys), keys);
+  }
+
+  List<Entry> list(List<BackupId> ids, Set<String> records) throws IOException {
+    return workers.map(ids, id -> entry(id, records)).stream()
+        .sorted(Comparator.comparingLong(it -> it.header().getTakenMicros()))
+        .toList();
   }
 
   /** Fails with a {@link BackupException} unless the backup of that name is complete. */
@@ -90,28 +105,49 @@ public final class BackupRepository implements Closeable {
   }
 
   public BackupManifest manifest(BackupId id) throws IOException {
-    BackupManifest manifest =
-        objects.readMessage(id.manifestKey(), BackupManifest.parser(), MOST_MANIFEST_BYTES);
-    if (!manifest.getFilesList().stream().map(BackupFile::getKey).allMatch(BackupId::isFile)) {
-      throw new BackupException(id.manifestKey() + " is damaged: it names a foreign file");
-    }
-    return manifest;
+    return manifests.of(id);
   }
 
-  /** Reads all of a backup, and tells {@code progress} of each piece's size. Returns its faults. */
+  public BackupManifests manifests() {
+    return manifests;
+  }
+
+  /**
+   * Reads all of a backup, and returns its faults. Any thread may tell {@code progress} of a
+   * piece's size.
+   */
   public List<String> verify(BackupId id, LongConsumer progress) throws IOException {
-    var faults = new ArrayList<String>();
-    for (BackupFile file : manifest(id).getFilesList()) {
+    BackupManifest manifest = manifest(id);
+    var faults = new ArrayList<>(faultsOf(id, manifest, progress));
+    for (BackupPage page : manifest.getPagesList()) {
       try {
-        objects.read(file.getKey(), file.getBytes(), (_, _, length) -> progress.accept(length));
+        faults.addAll(faultsOf(id, manifests.page(page), progress));
       } catch (BackupException e) {
+        requireBegun(id);
         faults.add(String.valueOf(e.getMessage()));
-      } catch (IOException e) {
-        requireBegun(id); // a place that is away is not a fault of each file
-        faults.add(file.getKey() + " cannot be read: " + BackupException.describe(e));
       }
     }
     return faults;
+  }
+
+  private List<String> faultsOf(BackupId id, BackupManifest page, LongConsumer progress)
+      throws IOException {
+    return workers.map(page.getFilesList(), file -> faultOf(id, file, progress)).stream()
+        .flatMap(Optional::stream)
+        .toList();
+  }
+
+  private Optional<String> faultOf(BackupId id, BackupFile file, LongConsumer progress)
+      throws IOException {
+    try {
+      objects.read(file.getKey(), file.getBytes(), (_, _, length) -> progress.accept(length));
+      return Optional.empty();
+    } catch (BackupException e) {
+      return Optional.of(String.valueOf(e.getMessage()));
+    } catch (IOException e) {
+      requireBegun(id); // a place that is away is not a fault of each file
+      return Optional.of(file.getKey() + " cannot be read: " + BackupException.describe(e));
+    }
   }
 
   /** Takes a name. Of two attempts that race for it, neither may get it. Idempotent. */
@@ -120,7 +156,7 @@ public final class BackupRepository implements Closeable {
     clearLeftovers();
     requireNoRival(id, attemptsAt(id.name()));
     markIfPlainlyIndexed();
-    objects.writeMessage(id.headerKey(), header);
+    objects.writeMessage(id.headerKey(), withBase(id, header));
     index.enter(id);
     List<BackupId> listed = attemptsAt(id.name());
     requireNoRival(id, listed);
@@ -130,31 +166,71 @@ public final class BackupRepository implements Closeable {
     }
   }
 
-  /** The latest sound backup of the same table, whose files one that has begun may share. */
-  public Optional<BackupManifest> latestLike(BackupHeader header) throws IOException {
-    for (Entry entry : list().reversed()) {
-      if (entry.state() == State.COMPLETE
-          && entry.header().getClusterId() == header.getClusterId()
-          && entry.header().getTable().equals(header.getTable())) {
-        try {
-          return Optional.of(manifest(entry.id()));
-        } catch (BackupException | IOException _) {
-          // Damaged, archived or just deleted. An older one saves less, but is as safe.
-        }
-      }
+  private BackupHeader withBase(BackupId id, BackupHeader header) throws IOException {
+    boolean isScheduled = ScheduledName.of(id.name()).isPresent();
+    return new ClusterVersion(header.getClusterVersion()).allows(Feature.PAGED_BACKUPS)
+        ? header.toBuilder()
+            .setBase(latestLike(header, isScheduled).map(BackupId::asBase).orElse(""))
+            .build()
+        : header;
+  }
+
+  /** The manifest of the backup whose files one that has stored this header may share. */
+  public Optional<BackupManifest> baseOf(BackupHeader stored) throws IOException {
+    return (stored.hasBase() ? BackupId.ofBase(stored.getBase()) : latestLike(stored, false))
+        .flatMap(this::manifestIfSound);
+  }
+
+  /**
+   * The latest sound backup of the same table. It reads few of a schedule's many headers. A
+   * schedule's backup prefers another such, by which it shows if their names have gone back.
+   */
+  private Optional<BackupId> latestLike(BackupHeader header, boolean isScheduled)
+      throws IOException {
+    Set<String> keys = records();
+    Map<Boolean, List<BackupId>> byScheduled =
+        attemptsAmong(keys).stream()
+            .collect(Collectors.partitioningBy(it -> ScheduledName.of(it.name()).isPresent()));
+    Predicate<Entry> isLike =
+        it ->
+            it.state() == State.COMPLETE
+                && it.header().getClusterId() == header.getClusterId()
+                && it.header().getTable().equals(header.getTable())
+                && manifestIfSound(it.id()).isPresent();
+    Optional<Entry> scheduled =
+        byScheduled.getOrDefault(true, List.of()).stream()
+            .filter(it -> ScheduledName.of(it).isOf(header.getTable()))
+            .sorted(ScheduledName.NEWEST_FIRST)
+            .map(it -> entry(it, keys))
+            .filter(isLike)
+            .findFirst();
+    if (isScheduled && scheduled.isPresent()) {
+      return scheduled.map(Entry::id);
     }
-    return Optional.empty();
+    Optional<Entry> other =
+        list(byScheduled.getOrDefault(false, List.of()), keys).reversed().stream()
+            .filter(isLike)
+            .findFirst();
+    return Stream.concat(scheduled.stream(), other.stream())
+        .max(Comparator.comparingLong(it -> it.header().getTakenMicros()))
+        .map(Entry::id);
+  }
+
+  /** It may be damaged, archived or just deleted. To share less is always safe. */
+  private Optional<BackupManifest> manifestIfSound(BackupId id) {
+    try {
+      return Optional.of(manifest(id));
+    } catch (BackupException | IOException _) {
+      return Optional.empty();
+    }
   }
 
   /** Completes a backup whose files are all there, unless another manifest has done so. */
   public void finish(BackupId id, BackupManifest manifest) throws IOException {
-    if (manifest.getSerializedSize() > MOST_MANIFEST_BYTES) {
-      throw new BackupException(
-          "the coordinator could not restore so many shards and files; give it a larger heap");
-    }
+    BackupManifests.requireReadable(manifest);
     requireBegun(id);
-    requirePresent(manifest.getFilesList());
-    objects.writeMessage(id.manifestKey(), manifest);
+    manifests.requirePresent(manifest);
+    manifests.store(id, manifest);
     requireBegun(id);
     if (!isFinished(id)) {
       throw new IOException(id.manifestKey() + " was stored, but is not there");
@@ -177,31 +253,21 @@ public final class BackupRepository implements Closeable {
   public boolean discard(BackupId id) throws IOException {
     boolean wasThere = store.size(id.headerKey()).isPresent();
     store.delete(id.manifestKey());
-    store.delete(id.headerKey());
-    store.delete(id.indexKey()); // last, since it says whose the others are
+    if (ScheduledName.of(id.name()).isPresent()) {
+      store.delete(id.droppedKey());
+      store.delete(id.indexKey());
+      store.delete(id.headerKey()); // last, since only it tells a schedule to finish the deletion
+    } else {
+      store.delete(id.headerKey());
+      store.delete(id.indexKey()); // last, since it says whose the others are
+    }
     return wasThere;
   }
 
   /** Deletes the files that no backup needs, and returns how many there were. */
   public int prune() throws IOException {
     clearLeftovers();
-
-    // Listed first, so that none belongs to a backup that begins later.
-    Set<String> unused = stored(BackupId::isFileOrDraft);
-    // One that begins amid a listing may share the files of one that is deleted amid it. And a
-    // place that is away looks empty, so it must be seen to be there between two listings.
-    var counted = new HashSet<BackupId>();
-    spareFilesOfFurtherBackups(counted, unused);
-    do {
-      requireStillThere(unused);
-    } while (spareFilesOfFurtherBackups(counted, unused));
-    if (!unused.isEmpty()) {
-      requireWhollyIndexed(counted);
-    }
-    for (String key : unused) {
-      store.delete(key);
-    }
-    return unused.size();
+    return new Pruning(this, workers).run();
   }
 
   /**
@@ -209,7 +275,7 @@ public final class BackupRepository implements Closeable {
    * Returns how many there are.
    */
   public int adopt() throws IOException {
-    List<BackupId> all = attemptsAmong(records());
+    List<BackupId> all = attempts();
     for (BackupId id : all) {
       if (!index.has(id)) {
         index.add(id);
@@ -232,7 +298,7 @@ public final class BackupRepository implements Closeable {
   }
 
   /** Also finds a folder that is not shared, over whose machines the files would be scattered. */
-  void requireBegun(BackupId id) throws IOException {
+  public void requireBegun(BackupId id) throws IOException {
     if (store.size(id.headerKey()).isEmpty()) {
       throw new BackupException(
           "backup '%s' is not there: it has been deleted, or not every server and coordinator sees the same place"
@@ -240,16 +306,18 @@ public final class BackupRepository implements Closeable {
     }
   }
 
-  BackupHeader header(BackupId id) throws IOException {
+  public BackupHeader header(BackupId id) throws IOException {
     return objects.readMessage(id.headerKey(), BackupHeader.parser(), MOST_HEADER_BYTES);
   }
 
-  private Entry entry(BackupId id, Set<String> listed) throws IOException {
+  private Entry entry(BackupId id, Set<String> listed) {
     try {
       boolean finished = listed.contains(id.manifestKey()) || isFinished(id);
       return new Entry(id, finished ? State.COMPLETE : State.UNFINISHED, header(id));
     } catch (BackupException _) {
       return new Entry(id, State.DAMAGED, BackupHeader.getDefaultInstance());
+    } catch (IOException _) {
+      return new Entry(id, State.UNREADABLE, BackupHeader.getDefaultInstance());
     }
   }
 
@@ -264,7 +332,7 @@ public final class BackupRepository implements Closeable {
    * a backup has only files that were written before the index existed.
    */
   private boolean isPlainlyIndexed() throws IOException {
-    Set<String> files = stored(BackupId::isFileOrDraft);
+    Set<String> written = writersOf(BackupId::isFileOrDraft);
     var writers = new HashSet<String>();
     for (Entry backup : list()) {
       if (backup.header().getClusterVersion() < BackupIndex.SINCE_VERSION) {
@@ -272,10 +340,10 @@ public final class BackupRepository implements Closeable {
       }
       writers.add(backup.id().attempt());
     }
-    return files.stream().map(BackupId::writerOf).allMatch(writers::contains);
+    return writers.containsAll(written);
   }
 
-  private void requireWhollyIndexed(Set<BackupId> listed) throws IOException {
+  void requireWhollyIndexed(Set<BackupId> listed) throws IOException {
     boolean isIndexed = index.isMarked() || isPlainlyIndexed();
     for (BackupId id : listed) {
       isIndexed &= index.has(id) || !isFinished(id); // an old cluster may have come since the mark
@@ -288,28 +356,16 @@ public final class BackupRepository implements Closeable {
     }
   }
 
-  /** A server's word is not enough, since it may have written to some other place. */
-  private void requirePresent(List<BackupFile> files) throws IOException {
-    Map<String, List<BackupFile>> byFolder =
-        files.stream()
-            .collect(
-                Collectors.groupingBy(
-                    it -> it.getKey().substring(0, it.getKey().lastIndexOf('/') + 1)));
-    for (var folder : byFolder.entrySet()) {
-      Map<String, Long> sizes = store.list(folder.getKey());
-      for (BackupFile file : folder.getValue()) {
-        if (sizes.getOrDefault(file.getKey(), 0L)
-            != file.getBytes() + CheckedObjects.CHECKSUM_BYTES) {
-          objects.requireSize(file.getKey(), file.getBytes());
-        }
-      }
-    }
-  }
-
-  private Set<String> stored(Predicate<String> kind) throws IOException {
-    return store.list(BackupId.FILES).keySet().stream()
-        .filter(kind)
-        .collect(Collectors.toCollection(HashSet::new));
+  private Set<String> writersOf(Predicate<String> kind) throws IOException {
+    var writers = new HashSet<String>();
+    store.scan(
+        BackupId.FILES,
+        (key, _) -> {
+          if (kind.test(key)) {
+            writers.add(BackupId.writerOf(key));
+          }
+        });
+    return writers;
   }
 
   /**
@@ -327,46 +383,10 @@ public final class BackupRepository implements Closeable {
         bare.add(id);
       }
     }
-    if (!bare.isEmpty() && stored(BackupId::isFile).isEmpty()) {
+    if (!bare.isEmpty() && writersOf(BackupId::isFile).isEmpty()) {
       for (BackupId id : bare) {
         store.delete(id.indexKey());
       }
-    }
-  }
-
-  /** Says whether the place lists any backup that had not been counted. */
-  private boolean spareFilesOfFurtherBackups(Set<BackupId> counted, Set<String> unused)
-      throws IOException {
-    List<BackupId> all = attemptsAmong(records());
-    for (BackupId id : all) {
-      if (counted.contains(id)) {
-        continue;
-      }
-      if (isFinished(id)) {
-        manifest(id).getFilesList().forEach(file -> unused.remove(file.getKey()));
-      } else if (!hasLostItsName(id, all)) {
-        throw new BackupException(
-            "no file can be deleted while backup '%s' is unfinished: wait for it or delete it, and prune again"
-                .formatted(id.name()));
-      }
-    }
-    return counted.addAll(all);
-  }
-
-  /** Such an attempt has not passed {@link #begin}, and never will. */
-  private boolean hasLostItsName(BackupId id, List<BackupId> all) throws IOException {
-    for (BackupId other : all) {
-      if (!other.equals(id) && other.name().equals(id.name()) && isFinished(other)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private void requireStillThere(Set<String> listed) throws IOException {
-    if (!listed.isEmpty() && store.size(listed.iterator().next()).isEmpty()) {
-      throw new BackupException(
-          "a file has vanished, so the place is away or somebody else is pruning it: prune again");
     }
   }
 
@@ -377,17 +397,21 @@ public final class BackupRepository implements Closeable {
   }
 
   private List<BackupId> attemptsAt(String name) throws IOException {
-    return attemptsAmong(records()).stream().filter(it -> it.name().equals(name)).toList();
+    return attempts().stream().filter(it -> it.name().equals(name)).toList();
   }
 
-  private Set<String> records() throws IOException {
+  List<BackupId> attempts() throws IOException {
+    return attemptsAmong(records());
+  }
+
+  Set<String> records() throws IOException {
     var keys = new HashSet<>(store.list(BackupId.BACKUPS).keySet());
     keys.addAll(store.list(BackupId.INDEX).keySet());
     return keys;
   }
 
   /** The index has the true name. A place that ignores case may list a namesake's folder. */
-  private static List<BackupId> attemptsAmong(Set<String> keys) {
+  static List<BackupId> attemptsAmong(Set<String> keys) {
     var byAttempt = new LinkedHashMap<String, BackupId>();
     keys.stream()
         .sorted()

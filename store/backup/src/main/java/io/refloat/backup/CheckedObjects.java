@@ -10,6 +10,7 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
+import java.util.Optional;
 
 /** Objects that end in their {@link ObjectChecksum}. */
 record CheckedObjects(ObjectStore store) {
@@ -27,7 +28,8 @@ record CheckedObjects(ObjectStore store) {
     void writeTo(Sink sink) throws IOException;
   }
 
-  void write(String key, Source source) throws IOException {
+  /** Returns the place's own digest of it, if any. */
+  Optional<String> write(String key, Source source) throws IOException {
     var checksum = new ObjectChecksum(key);
     try (ObjectStore.Upload upload = store.create(key)) {
       source.writeTo(
@@ -37,6 +39,7 @@ record CheckedObjects(ObjectStore store) {
           });
       upload.write(checksum.finish(), 0, CHECKSUM_BYTES);
       upload.commit();
+      return upload.digest();
     }
   }
 

@@ -15,15 +15,12 @@ import io.refloat.storage.SharedStorage;
 import io.refloat.storage.StorageException;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A server's part in backups and restores. However many batches it is given, it copies only a few
@@ -32,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 public final class FileCopier {
   /** In bytes a second. Operations that ask for no more share this between them. */
   public static final long USUAL_RATE = 128 << 20;
+
+  /** Copies give way to a busy server's other work, but never stop. */
+  private static final int SLOWER_WHEN_BUSY = 8;
 
   private static final int FILES_OF_A_BATCH = 4;
 
@@ -46,6 +46,7 @@ public final class FileCopier {
   private final SharedStorage storage;
 
   private final Environment environment;
+  private final BooleanSupplier isServerBusy;
   private final Throttle throttle;
   private final CopyLanes lanes;
   private final Map<CopyFilesRequest, Batch> running = new ConcurrentHashMap<>();
@@ -60,8 +61,11 @@ public final class FileCopier {
 
   private record Batch(CompletableFuture<CopyFilesReply> reply, Deadline wanted) {}
 
-  public FileCopier(SharedStorage storage, Environment environment) {
-
+  /**
+   * @param isServerBusy whether a recovery or clients are waiting for the server just now
+   */
+  public FileCopier(SharedStorage storage, Environment environment, BooleanSupplier isServerBusy) {
+    this.isServerBusy = isServerBusy;
     this.storage = storage;
     this.environment = environment;
     lanes = new CopyLanes(FILES_OF_A_SERVER, environment);
@@ -137,41 +141,17 @@ public final class FileCopier {
     }
   }
 
-  /**
-   * A small file costs mostly round trips and syncs. Returns or throws once every copy has ended.
-   */
   private List<BackupFile> copyEach(CopyFilesRequest operation, List<BackupFile> files, Copy copy)
       throws IOException {
-    var copied = new BackupFile[files.size()];
-    var next = new AtomicInteger();
-    var failure = new AtomicReference<@Nullable Exception>();
-    Runnable worker =
-        () -> {
-          try {
-            for (int i; failure.get() == null && (i = next.getAndIncrement()) < copied.length; ) {
-              copied[i] = copyInLane(operation, files.get(i), copy);
-            }
-          } catch (IOException | RuntimeException e) {
-            failure.compareAndSet(null, e);
-          }
-        };
-    var workers = new CompletableFuture<?>[Math.min(FILES_OF_A_BATCH, files.size())];
-    Arrays.setAll(
-        workers,
-        _ ->
-            CompletableFuture.runAsync(
-                worker, work -> environment.startDedicated("copy-file", work)));
-    CompletableFuture.allOf(workers).join();
-    return switch (failure.get()) {
-      case null -> List.of(copied);
-      case IOException e -> throw e;
-      case Exception e -> throw (RuntimeException) e;
-    };
+    return Workers.of(FILES_OF_A_BATCH, environment, "copy-file")
+        .map(files, file -> copyInLane(operation, file, copy));
   }
 
   private void pace(CopyFilesRequest request, Throttle own, int bytes) {
     own.pay(Throttle.nanosFor(bytes, request.getBytesPerSecond()));
-    throttle.pay(Throttle.nanosFor(bytes, Math.max(request.getBytesPerSecond(), USUAL_RATE)));
+    long shared = Math.max(request.getBytesPerSecond(), USUAL_RATE);
+    throttle.pay(
+        Throttle.nanosFor(bytes, isServerBusy.getAsBoolean() ? shared / SLOWER_WHEN_BUSY : shared));
     Batch batch = running.get(request);
 
     if (batch != null && batch.wanted().hasPassed()) {

@@ -10,6 +10,7 @@ import io.refloat.storage.SharedStorage;
 import io.refloat.storage.StoragePath;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Optional;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 
@@ -26,15 +27,21 @@ record FileCopy(SharedStorage storage, BackupRepository repository, BackupId id,
     FileReader reader = storage.openFile(new StoragePath(file.getPath()));
     BackupFile.Builder copied = file.toBuilder().setBytes(reader.length());
     String fingerprint = fingerprint(file.getPath(), reader);
-    if (file.getKey().contains(fingerprint) && canShare(file.getKey(), reader.length())) {
-      return copied.build();
+    Optional<String> shared =
+        file.getKey().contains(fingerprint)
+            ? share(file.getKey(), reader.length(), file.getDigest())
+            : Optional.empty();
+    if (shared.isPresent()) {
+      return copied.setDigest(shared.get()).build();
     }
     String key = id.fileKey(fingerprint) + ObjectChecksum.BY_PIECES;
-    if (!isSound(key, reader.length())) {
+    Optional<String> digest =
+        store().size(key).isEmpty() ? Optional.empty() : check(key, reader.length());
+    if (digest.isEmpty()) {
       repository.requireBegun(id);
-      repository.objects().write(key, sink -> readAll(reader, paced(sink)));
+      digest = repository.objects().write(key, sink -> readAll(reader, paced(sink)));
     }
-    return copied.setKey(key).build();
+    return copied.setKey(key).setDigest(digest.orElse("")).build();
   }
 
   BackupFile restore(BackupFile file) throws IOException {
@@ -59,18 +66,36 @@ record FileCopy(SharedStorage storage, BackupRepository repository, BackupId id,
     }
   }
 
-  /** A bucket's rule would remove an earlier backup's file before this backup's own. */
-  private boolean canShare(String key, long bytes) throws IOException {
-    return !repository.objects().store().expires(key) && isSound(key, bytes);
+  /**
+   * As {@link #check}, for an earlier backup's file. It is not read if the place still has the
+   * digest that it gave when the file was known to be sound.
+   */
+  private Optional<String> share(String key, long bytes, String knownDigest) {
+    try {
+      if (!knownDigest.isEmpty() && store().digest(key).filter(knownDigest::equals).isPresent()) {
+        pace.accept(0);
+        return Optional.of(knownDigest);
+      }
+      // A bucket's rule would remove it before this backup's own files.
+      return store().expires(key) ? Optional.empty() : check(key, bytes);
+    } catch (IOException _) {
+      return Optional.empty(); // or one broken object would fail every later backup
+    }
   }
 
-  private boolean isSound(String key, long bytes) {
+  /** Reads an object. If it is sound, returns the place's digest of it, which may be blank. */
+  private Optional<String> check(String key, long bytes) {
     try {
+      String digest = store().digest(key).orElse(""); // first, so that it is of nothing newer
       repository.objects().read(key, bytes, paced((_, _, _) -> {}));
-      return true;
+      return Optional.of(digest);
     } catch (BackupException | IOException _) {
-      return false; // to copy it again is right whatever the cause
+      return Optional.empty(); // to copy it again is right whatever the cause
     }
+  }
+
+  private ObjectStore store() {
+    return repository.objects().store();
   }
 
   /** A path is not enough: a cluster that was put back from copies of its disks uses it again. */

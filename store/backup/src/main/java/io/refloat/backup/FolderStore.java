@@ -17,8 +17,6 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -65,22 +63,22 @@ record FolderStore(Path root) implements ObjectStore {
   }
 
   @Override
-  public Map<String, Long> list(String folder) throws IOException {
+  public void scan(String folder, Visitor visitor) throws IOException {
     if (Files.notExists(root)) {
       throw new BackupException(root + ": no such folder");
     }
-    var keys = new HashMap<String, Long>();
     Files.walkFileTree(
         root.resolve(folder),
         Set.of(FileVisitOption.FOLLOW_LINKS),
         Integer.MAX_VALUE,
         new SimpleFileVisitor<>() {
           @Override
-          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes)
+              throws IOException {
             if (attributes.isSymbolicLink()) {
               throw new BackupException("the link " + file + " leads nowhere");
             }
-            keys.put(root.relativize(file).toString(), attributes.size());
+            visitor.visit(root.relativize(file).toString(), attributes.size());
             return FileVisitResult.CONTINUE;
           }
 
@@ -92,7 +90,6 @@ record FolderStore(Path root) implements ObjectStore {
             throw e;
           }
         });
-    return keys;
   }
 
   @Override

@@ -4,7 +4,10 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.NoSuchFileException;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /**
@@ -35,11 +38,46 @@ public interface ObjectStore extends Closeable {
     return false;
   }
 
-  /** The keys at any depth below {@code folder}, which ends in a slash, each with its size. */
-  Map<String, Long> list(String folder) throws IOException;
+  /**
+   * A checksum that the place itself keeps of an object, and that changes with its contents. Empty
+   * if it keeps none, or if the object is missing, {@link #expires} or is refused to readers.
+   */
+  default Optional<String> digest(String key) throws IOException {
+    return Optional.empty();
+  }
+
+  /**
+   * Tells of each key at any depth below {@code folder}, which ends in a slash, and keeps few of
+   * them in memory. The visitor may delete those that it has been told of.
+   */
+  void scan(String folder, Visitor visitor) throws IOException;
+
+  /** The same for a folder that is small enough to hold. */
+  default Map<String, Long> list(String folder) throws IOException {
+    var sizes = new HashMap<String, Long>();
+    scan(folder, (key, bytes) -> sizes.merge(key, bytes, Math::max));
+    return sizes;
+  }
+
+  /** The most objects that it should be asked to delete in a second. */
+  default int deletionsPerSecond() {
+    return Integer.MAX_VALUE;
+  }
 
   /** Does nothing if the object is missing. */
   void delete(String key) throws IOException;
+
+  /** The same for one to a thousand of them. If it fails, any of them may be gone. */
+  default void deleteAll(List<String> keys) throws IOException {
+    for (String key : keys) {
+      delete(key);
+    }
+  }
+
+  /** Is told of the objects in a folder. */
+  interface Visitor {
+    void visit(String key, long bytes) throws IOException;
+  }
 
   /** An object that is being written, on one thread. Closing discards it unless it is committed. */
   interface Upload extends Closeable {
@@ -47,5 +85,10 @@ public interface ObjectStore extends Closeable {
 
     /** Makes it durable and visible, whole, in place of any with the same key. */
     void commit() throws IOException;
+
+    /** As {@link ObjectStore#digest}, of just what has been committed. */
+    default Optional<String> digest() {
+      return Optional.empty();
+    }
   }
 }

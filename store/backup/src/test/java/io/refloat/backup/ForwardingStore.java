@@ -3,6 +3,7 @@ package io.refloat.backup;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /** A real store, with a fault in whichever method a test overrides. */
@@ -39,8 +40,20 @@ class ForwardingStore implements ObjectStore {
   }
 
   @Override
+  public Optional<String> digest(String key) throws IOException {
+    return expires(key) ? Optional.empty() : store.digest(key);
+  }
+
+  @Override
   public Map<String, Long> list(String folder) throws IOException {
     return store.list(folder);
+  }
+
+  @Override
+  public void scan(String folder, Visitor visitor) throws IOException {
+    for (var object : list(folder).entrySet()) {
+      visitor.visit(object.getKey(), object.getValue());
+    }
   }
 
   @Override

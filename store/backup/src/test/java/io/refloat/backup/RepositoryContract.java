@@ -29,12 +29,15 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -51,7 +54,7 @@ public abstract class RepositoryContract {
 
   private final Environment environment = Environment.system();
   private final MemoryStorage storage = new MemoryStorage(environment).connect(environment);
-  private final FileCopier copier = new FileCopier(storage, environment);
+  private final FileCopier copier = new FileCopier(storage, environment, () -> false);
   private final Random random = new Random(1);
   private long bytesPerSecond = Long.MAX_VALUE;
   private int attempts;
@@ -61,6 +64,10 @@ public abstract class RepositoryContract {
 
   /** A new, empty one for each call. */
   protected abstract String newPlace() throws IOException;
+
+  protected boolean keepsDigests() {
+    return false;
+  }
 
   @BeforeEach
   public final void open() throws IOException {
@@ -216,7 +223,7 @@ public abstract class RepositoryContract {
     rewrite(id.manifestKey(), this::withOneBitWrong);
     assertThatThrownBy(() -> repository.manifest(id)).hasMessageContaining("is damaged");
     assertThatThrownBy(repository::prune).hasMessageContaining("is damaged");
-    assertThat(repository.latestLike(HEADER)).isEmpty();
+    assertThat(repository.baseOf(HEADER)).isEmpty();
 
     rewrite(id.headerKey(), this::withOneBitWrong);
     assertThat(repository.list()).extracting(Entry::state).containsExactly(State.DAMAGED);
@@ -235,6 +242,84 @@ public abstract class RepositoryContract {
 
     repository.finish(running, manifest);
     assertThat(repository.verify(running, _ -> {})).isEmpty();
+  }
+
+  @Test
+  public final void aRunningBackupWhoseBaseIsThereStopsNoPrune() throws IOException {
+    backUp("monday", stored("sorted/1/1", 100));
+    BackupFile shared = fileOf(backUp("tuesday", stored("sorted/1/2", 100)), 0);
+    BackupId running = begin("wednesday");
+    BackupManifest manifest = copy(running, shared, stored("sorted/1/3", 100));
+
+    repository.delete("monday");
+    assertThat(repository.prune()).isOne();
+
+    repository.finish(running, manifest);
+    assertThat(repository.verify(running, _ -> {})).isEmpty();
+  }
+
+  @Test
+  public final void butOneThatNamesNoBaseDoes() throws IOException {
+    version = 12;
+    begin("monday");
+
+    assertThatThrownBy(repository::prune).hasMessageContaining("'monday' is unfinished");
+  }
+
+  @Test
+  public final void aScheduleKeepsEachBackupSinceTheLastWhoseFilesAreAllThere() throws IOException {
+    var days = new ArrayList<BackupId>();
+    for (int day = 1; day <= 4; day++) {
+      days.add(backUp("site.2027010%dT000000Z.t".formatted(day), stored("sorted/1/" + day, 100)));
+    }
+    BackupId ofAnother = backUp("other.20270101T000000Z.t");
+    repository.objects().store().delete(fileOf(days.get(3), 0).getKey());
+    var schedule = new ScheduledBackups(repository, "site");
+
+    assertThat(schedule.expire(HEADER.getClusterId() + 1, new KeepingNothing())).isZero();
+    assertThat(schedule.expire(HEADER.getClusterId(), new KeepingNothing())).isEqualTo(2);
+
+    assertThat(repository.list())
+        .extracting(Entry::id)
+        .containsOnly(days.get(2), days.get(3), ofAnother);
+  }
+
+  @Test
+  public final void nobodyGuessesWhichClustersScheduleIsMeant() throws IOException {
+    BackupId lost = backUp("site.20270101T000000Z.t");
+    BackupId running = begin("site.20270102T000000Z.t");
+    var empty = new BackupId("site.20270103T000000Z.t", "f".repeat(32));
+    repository.begin(empty, HEADER.toBuilder().setClusterId(7).build());
+    repository.finish(empty, BackupManifest.getDefaultInstance());
+    var schedule = new ScheduledBackups(repository, "site");
+
+    assertThatThrownBy(() -> schedule.latest(Optional.empty()))
+        .hasMessageContaining("--of-cluster");
+    ScheduledBackups.Latest latest = schedule.latest(Optional.of(HEADER.getClusterId()));
+    assertThat(latest.backups()).extracting(Entry::id).containsExactly(lost);
+    assertThat(latest.passedOver()).extracting(Entry::id).containsExactly(running);
+  }
+
+  static class KeepingNothing implements ScheduledBackups.Retention {
+    @Override
+    public boolean hasExpired(BackupHeader backup) {
+      return true;
+    }
+
+    @Override
+    public boolean isInUse(BackupId backup) {
+      return false;
+    }
+
+    @Override
+    public boolean isAbandoned(Entry backup) {
+      return true;
+    }
+
+    @Override
+    public boolean isTableDropped(BackupHeader backup) {
+      return false;
+    }
   }
 
   @Test
@@ -292,6 +377,68 @@ public abstract class RepositoryContract {
     var copy = new FileCopy(storage, new BackupRepository(withRule), id, _ -> {});
 
     assertThat(copy.backUp(earlier).getKey()).contains(id.attempt());
+  }
+
+  @Test
+  public final void aFileForWhichThePlaceOnlyHasErrorsIsCopiedAgain() throws IOException {
+    BackupFile earlier = fileOf(backUp("monday", stored("sorted/1/1", 100)), 0);
+    var withoutItsDisk =
+        new ForwardingStore(repository.objects().store()) {
+          @Override
+          public Optional<String> digest(String key) throws IOException {
+            throw new IOException("500 for " + key);
+          }
+
+          @Override
+          public InputStream open(String key) throws IOException {
+            if (key.equals(earlier.getKey())) {
+              throw new IOException("500 for " + key);
+            }
+            return super.open(key);
+          }
+        };
+    BackupId id = begin("tuesday");
+
+    var copy = new FileCopy(storage, new BackupRepository(withoutItsDisk), id, _ -> {});
+
+    assertThat(copy.backUp(earlier.toBuilder().setDigest("known").build()).getKey())
+        .contains(id.attempt());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5_000, 9 << 20})
+  public final void aSharedFileIsReadUnlessThePlaceVouchesForIt(int bytes) throws IOException {
+    BackupFile earlier = fileOf(backUp("monday", stored("sorted/1/1", bytes)), 0);
+    var read = new AtomicLong();
+    var copy = new FileCopy(storage, repository, begin("tuesday"), read::addAndGet);
+
+    assertThat(copy.backUp(earlier)).isEqualTo(earlier);
+    assertThat(read.getAndSet(0)).isEqualTo(keepsDigests() ? 0 : bytes);
+    assertThat(copy.backUp(earlier.toBuilder().clearDigest().build()))
+        .as("one from an older backup")
+        .isEqualTo(earlier);
+    assertThat(read).hasValue(bytes);
+  }
+
+  @Test
+  public final void verifyingAndPruningInParallelMissNothing() throws IOException {
+    BackupFile[] files =
+        IntStream.range(0, 250)
+            .mapToObj(it -> stored("sorted/1/" + it, 10))
+            .toArray(BackupFile[]::new);
+    BackupId first = backUp("monday", files);
+    BackupFile rotten = fileOf(first, 123);
+    BackupId second = backUp("tuesday", fileOf(first, 7));
+    rewrite(rotten.getKey(), this::withOneBitWrong);
+    BackupRepository parallel = repository.inParallel(environment);
+
+    assertThat(parallel.verify(first, _ -> {}))
+        .singleElement()
+        .asString()
+        .contains(rotten.getKey());
+    parallel.delete("monday");
+    assertThat(parallel.prune()).isEqualTo(files.length - 1);
+    assertThat(storedFiles()).containsExactly(fileOf(second, 0).getKey());
   }
 
   @Test
@@ -529,7 +676,7 @@ public abstract class RepositoryContract {
             });
 
     assertThat(guarded.find("monday").id()).isEqualTo(sound);
-    assertThat(guarded.latestLike(HEADER)).contains(repository.manifest(sound));
+    assertThat(guarded.baseOf(HEADER)).contains(repository.manifest(sound));
     assertThat(guarded.list())
         .extracting(it -> it.state().name())
         .containsOnly("COMPLETE", "UNREADABLE");
@@ -541,7 +688,8 @@ public abstract class RepositoryContract {
 
   private BackupId begin(String name) throws IOException {
     var id = new BackupId(name, "%032x".formatted(++attempts));
-    repository.begin(id, HEADER.toBuilder().setClusterVersion(version).build());
+    repository.begin(
+        id, HEADER.toBuilder().setClusterVersion(version).setTakenMicros(attempts).build());
     if (version < BackupIndex.SINCE_VERSION) { // as a build of that time leaves the place
       repository.objects().store().delete(id.indexKey());
       repository.objects().store().delete(BackupIndex.MARK);

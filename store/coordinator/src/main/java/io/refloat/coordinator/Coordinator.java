@@ -2,6 +2,7 @@ package io.refloat.coordinator;
 
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
+import io.refloat.coordinator.access.CallRules;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.core.Term;
 import io.refloat.coordinator.core.TermMetrics;
@@ -14,6 +15,7 @@ import io.refloat.coordinator.state.ClusterImage;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.time.EnginePace;
 import io.refloat.coordinator.time.Timekeeping;
+import io.refloat.coordinator.waves.ServerConnections;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Feature;
 import io.refloat.environment.Metrics;
@@ -31,6 +33,7 @@ import io.refloat.protocol.Network;
 import io.refloat.protocol.NodeVersions;
 import io.refloat.protocol.Routes;
 import io.refloat.protocol.TimeWire;
+import io.refloat.protocol.access.AccessGrpc;
 import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.admin.LocateReply;
 import io.refloat.protocol.admin.LocateRequest;
@@ -43,6 +46,9 @@ import io.refloat.protocol.control.JoinReply;
 import io.refloat.protocol.control.JoinRequest;
 import io.refloat.protocol.control.MembershipGrpc;
 import io.refloat.protocol.inspection.InspectionGrpc;
+import io.refloat.protocol.security.Proxies;
+import io.refloat.protocol.tenants.TenantsGrpc;
+import io.refloat.protocol.usage.UsageGrpc;
 import io.refloat.storage.FencedLog.Span;
 import io.refloat.storage.SharedStorage;
 import io.refloat.storage.StoragePath;
@@ -72,6 +78,7 @@ public final class Coordinator implements AutoCloseable {
   private final FencePreparer fences;
   private final SilenceFeed silence = new SilenceFeed();
   private final DomainWatch domains;
+  private final ServerConnections connections;
   private final Timekeeping.Host clocks;
   private final AtomicReference<@Nullable CoordinatorLeader> leadership = new AtomicReference<>();
   private volatile @Nullable StepWatcher stepWatcher;
@@ -144,6 +151,14 @@ public final class Coordinator implements AutoCloseable {
             network,
             settings.timeouts());
     domains = watchDomains(address, network);
+    connections =
+        new ServerConnections(
+            network,
+            environment,
+            settings.timeouts(),
+            settings.fewestToRelay(),
+            () -> topology.racksWithout(silence.current()),
+            () -> leadership.get() == null);
   }
 
   private void sealedAhead(StoragePath log, List<Span> spans) {
@@ -195,6 +210,14 @@ public final class Coordinator implements AutoCloseable {
                     : Optional.empty());
   }
 
+  /**
+   * What it acts on when racks fall silent. If it {@linkplain CoordinatorSettings#onlyCountVerdicts
+   * only counts its own verdicts}, others may be published here.
+   */
+  public SilenceFeed silence() {
+    return silence;
+  }
+
   /** From now on, and in later terms too. */
   public void watchSteps(StepWatcher watcher) {
     stepWatcher = watcher;
@@ -208,6 +231,7 @@ public final class Coordinator implements AutoCloseable {
   /** Hands over to a standby, if this one is active. */
   @Override
   public void close() {
+    connections.close();
     domains.close();
     lookout.close();
     starvation.close();
@@ -261,11 +285,16 @@ public final class Coordinator implements AutoCloseable {
         });
     add(routes, InspectionGrpc.getGetOverviewMethod(), (to, _) -> to.inspection.overview());
     add(routes, InspectionGrpc.getFindShardsMethod(), (to, ask) -> to.inspection.findShards(ask));
+    add(routes, UsageGrpc.getReportMethod(), (to, ask) -> to.usage.report(ask));
+    add(
+        routes,
+        UsageGrpc.getGetTopMethod(),
+        (to, ask) -> to.usage.top(ask, Proxies.caller(ask.getOnBehalfOf())));
     add(routes, AdminGrpc.getWatchMapMethod(), (to, ask) -> to.maps.watch(ask));
     add(routes, AdminGrpc.getWatchMapsMethod(), (to, ask) -> to.maps.watchMany(ask));
     add(routes, AdminGrpc.getCheckReceiptsMethod(), (to, ask) -> to.receipts.check(ask));
     add(routes, ClientClocksGrpc.getCompareMethod(), (to, ask) -> to.time.compare(ask));
-    add(routes, AdminGrpc.getListTablesMethod(), (to, _) -> to.admin.listTables());
+    add(routes, AdminGrpc.getListTablesMethod(), (to, ask) -> to.admin.listTables(ask));
     add(routes, AdminGrpc.getListSnapshotsMethod(), (to, ask) -> to.admin.listSnapshots(ask));
     add(routes, AdminGrpc.getListShardSizesMethod(), (to, ask) -> to.admin.listShardSizes(ask));
     add(routes, AdminGrpc.getCutShardMethod(), (to, ask) -> to.cutter.cut(ask));
@@ -280,6 +309,8 @@ public final class Coordinator implements AutoCloseable {
     add(routes, AdminGrpc.getGetUpgradeStatusMethod(), (to, _) -> to.versions.take());
     add(routes, AdminGrpc.getListLossesMethod(), (to, ask) -> to.checks.listLosses(ask));
     add(routes, AdminGrpc.getCheckMethod(), (to, _) -> to.checks.check());
+    add(routes, TenantsGrpc.getGetRulesMethod(), (to, _) -> to.tenancy.describe());
+    add(routes, AccessGrpc.getGetStatusMethod(), (to, _) -> to.rights.status());
     add(routes, MembershipGrpc.getJoinMethod(), this::join);
     add(routes, MembershipGrpc.getHeartbeatMethod(), this::heartbeat);
     routes.add(
@@ -310,13 +341,15 @@ public final class Coordinator implements AutoCloseable {
     hasHeardAServer = true;
     return to.membership
         .heartbeat(request)
-        .thenApply(reply -> reply.toBuilder().setClusterVersion(activeVersion()).build());
+        .thenApply(reply -> to.rules.addNews(request, reply.toBuilder()))
+        .thenApply(reply -> reply.setClusterVersion(activeVersion()).build());
   }
 
   private CompletableFuture<JoinReply> join(CoordinatorLeader to, JoinRequest request) {
     return to.membership
         .join(request)
-        .thenApply(reply -> reply.toBuilder().setClusterVersion(activeVersion()).build());
+        .thenApply(reply -> to.rules.addNews(reply.toBuilder()))
+        .thenApply(reply -> reply.setClusterVersion(activeVersion()).build());
   }
 
   /** From the gate, since the state may hold one that is not durable yet. */
@@ -337,7 +370,8 @@ public final class Coordinator implements AutoCloseable {
               active == null
                   ? CompletableFuture.failedFuture(
                       new NotActiveException(settings.name() + " is a standby"))
-                  : handler.apply(active, request);
+                  : CallRules.answer(
+                      method, request, active.rights, it -> handler.apply(active, it));
           return reply.exceptionallyCompose(why -> CompletableFuture.failedFuture(forCaller(why)));
         });
   }

@@ -1,5 +1,6 @@
 package io.refloat.coordinator;
 
+import io.refloat.coordinator.access.CallerRights;
 import io.refloat.coordinator.api.AdminService;
 import io.refloat.coordinator.api.CheckService;
 import io.refloat.coordinator.api.ClusterMetrics;
@@ -14,6 +15,7 @@ import io.refloat.coordinator.api.StagingService;
 import io.refloat.coordinator.assignment.AssignmentDriver;
 import io.refloat.coordinator.assignment.SchemaSpreader;
 import io.refloat.coordinator.assignment.WalSplitPlanner;
+import io.refloat.coordinator.backup.BackupScheduler;
 import io.refloat.coordinator.backup.TransferRunner;
 import io.refloat.coordinator.balancing.Balancer;
 import io.refloat.coordinator.core.Effect;
@@ -25,6 +27,7 @@ import io.refloat.coordinator.detection.FencePreparer;
 import io.refloat.coordinator.detection.LivenessMonitor;
 import io.refloat.coordinator.gc.ExhaustionWatch;
 import io.refloat.coordinator.gc.GarbageCollector;
+import io.refloat.coordinator.gc.ManifestCollector;
 import io.refloat.coordinator.gc.UndoExpiry;
 import io.refloat.coordinator.gc.UnreferencedFileScan;
 import io.refloat.coordinator.placement.PlacementGate;
@@ -33,13 +36,20 @@ import io.refloat.coordinator.recovery.LostAssignments;
 import io.refloat.coordinator.recovery.ReceiptChecker;
 import io.refloat.coordinator.recovery.RecoverServer;
 import io.refloat.coordinator.recovery.WalFencer;
+import io.refloat.coordinator.snapshots.DamageMarker;
+import io.refloat.coordinator.snapshots.SnapshotLoader;
+import io.refloat.coordinator.snapshots.SnapshotStorer;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.IncarnationId;
 import io.refloat.coordinator.state.ShardId;
+import io.refloat.coordinator.tenants.RulesPublisher;
+import io.refloat.coordinator.tenants.Tenancy;
 import io.refloat.coordinator.time.Timekeeping;
 import io.refloat.coordinator.upgrade.VersionAnnouncer;
 import io.refloat.coordinator.upgrade.VersionSurvey;
+import io.refloat.coordinator.usage.UsageService;
+import io.refloat.coordinator.waves.WaveSender;
 import io.refloat.procedure.Leader;
 import io.refloat.procedure.ProcedureId;
 import io.refloat.procedure.ProcedureStatus;
@@ -66,6 +76,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
   private final Runnable stopPreparing;
   private final Consumer<String> stop;
   private final TransferRunner transfers;
+  private final BackupScheduler schedules;
   private final VersionAnnouncer announcer;
   private final ReportedLoads loads = new ReportedLoads();
   private final OutageRecorder outages;
@@ -74,6 +85,9 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
   final AssignmentDriver assignments;
   private final Balancer balancer;
   private final UndoExpiry undoExpiry;
+  private final SnapshotStorer storer;
+  private final SnapshotLoader loader;
+  private final ClusterTopology topology;
   private final FencePreparer fences;
   private final WalFencer deadLogs;
   private final LostAssignments lost;
@@ -82,6 +96,9 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
   private final Set<IncarnationId> changedServers = new LinkedHashSet<>();
 
   final Timekeeping time;
+  final RulesPublisher rules;
+  final Tenancy tenancy;
+  final CallerRights rights;
   final MembershipService membership;
   final AdminService admin;
   final ShardCutter cutter;
@@ -91,6 +108,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
   final VersionSurvey versions;
   final CheckService checks;
   final InspectionService inspection;
+  final UsageService usage;
 
   /** Set before the term begins. See {@link Coordinator#watchSteps}. */
   Supplier<@Nullable StepWatcher> stepWatcher = () -> null;
@@ -110,8 +128,15 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
     this.term = term;
     this.onEnd = onEnd;
     this.fences = fences;
-    transfers = new TransferRunner(term);
+    this.topology = topology;
+    rules = new RulesPublisher(term);
+    transfers = new TransferRunner(term, settings.manifestBytes());
+    schedules = new BackupScheduler(term);
+    tenancy = new Tenancy(term, rules, loads);
+    rights = new CallerRights(term, rules::durable);
     undoExpiry = new UndoExpiry(term);
+    storer = new SnapshotStorer(term, settings.manifestBytes());
+    loader = new SnapshotLoader(term);
     var detector = new FailureDetector(term.timeouts(), term.nanos());
     outages = new OutageRecorder(detector, term.timeouts());
     roster = new CoordinatorRoster(coordinators);
@@ -121,19 +146,24 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
     var evictions =
         new Evictions(
             term.environment().metrics(), detector, term::nanos, RecoverServer::declareDead);
-    lost = new LostAssignments(term, evictions);
+    var waves =
+        new WaveSender(
+            term.network(),
+            term.environment(),
+            term.timeouts(),
+            settings.fewestToRelay(),
+            rack -> detector.withoutSlow(topology.serversIn(rack, term.silence().current())));
+    lost = new LostAssignments(term, evictions, waves, detector::heard);
     var muster = new PlacementGate(detector, term.timeouts(), lost.rollCall(), lost::holdsBack);
 
-    vigil = new LivenessMonitor(term, detector, evictions, topology, this::prepareForLossOf);
+    vigil = new LivenessMonitor(term, detector, evictions, topology, waves, this::prepareForLossOf);
     time = new Timekeeping(term, clocks, settings.trustClocks(), vigil::evictSilent);
     var tails = new WalSplitPlanner(detector, settings.shortTailBytes());
-    assignments = new AssignmentDriver(term, detector, muster, loads, tails);
+    assignments = new AssignmentDriver(term, detector, muster, loads, tails, waves);
     stopPreparing = term.silence().subscribe(silent -> planHeirsOf(silent.suspected()));
-    balancer =
-        new Balancer(
-            term, settings.balancer(), loads, assignments::isFit, detector::isClusterBehind);
+    balancer = new Balancer(term, settings.balancer(), loads, assignments::isFit, detector);
     receipts = new ReceiptChecker(term);
-    deadLogs = new WalFencer(term, assignments.reassigner(), loads, receipts);
+    deadLogs = new WalFencer(term, assignments.reassigner(), loads, receipts, fences);
     membership =
         new MembershipService(
             term.engine(), detector, evictions, loads, time, lost, undoExpiry::heard);
@@ -141,11 +171,12 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
         new CheckService(term, deadLogs::troubleWith, deadLogs::isBeingGivenUp, receipts.claims());
     admin =
         new AdminService(
-            term.engine(), term.storage(), loads, detector, balancer, checks, versions);
+            term.engine(), term.storage(), loads, detector, balancer, checks, versions, rights);
     cutter = new ShardCutter(term);
-    staging = new StagingService(term.engine());
+    staging = new StagingService(term.engine(), rights);
     inspection = new InspectionService(term, admin, detector, roster, loads, outages);
-    maps = new MapService(term.engine(), term.environment(), time::isAlone, receipts);
+    usage = new UsageService(term.environment(), term.network().version(), tenancy::answer);
+    maps = new MapService(term.engine(), term.environment(), time::isAlone, receipts, rights);
     assignments.reassigner().onReassigned(maps::reassigned);
   }
 
@@ -159,8 +190,11 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
     }
     ClusterState state = transaction.state();
     time.begin(state);
+    rules.begin(state);
     state.readRoomFrom(undoExpiry.roomOutlook(state, loads));
+    state.sliceAt(storer.weightOfManifest());
     receipts.begin(state);
+    balancer.begin(state, topology.shunned());
     lost.begin(transaction);
     state.observe(this::touched);
     state.servers().latest().forEach(server -> touched(server.incarnation()));
@@ -171,9 +205,11 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
     planHeirsOf(term.silence().current().lost());
     fences.recentlySealed().forEach(assignments.reassigner()::readAhead);
     tick(transaction);
-    new GarbageCollector(term).collect(transaction);
+    new GarbageCollector(term, lost::awaitedFiles).collect(transaction);
     undoExpiry.schedule(transaction);
-    new UnreferencedFileScan(term).schedule(transaction);
+    storer.schedule(transaction);
+    new ManifestCollector(term).collect(transaction);
+    new UnreferencedFileScan(term, storer::settled, lost::mayAdopt).schedule(transaction);
   }
 
   @Override
@@ -199,6 +235,8 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
     changedServers.clear();
     for (ClusterChange change : changes) {
       balancer.changed(state, change);
+      rules.changed(transaction, change);
+      tenancy.changed(change);
       assignments.note(state, change);
       if (change instanceof ClusterChange.SnapshotBegun(var head)) {
         undoExpiry.begun(transaction, head.name());
@@ -236,6 +274,8 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
         case Effect.AcceptLosses order -> checks.accept(order);
         case Effect.AwaitCompaction wait -> assignments.expect(wait);
         case Effect.Verify order -> checks.verify(order);
+        case Effect.LoadSnapshot order -> term.engine().post(it -> loader.begin(it, order));
+        case Effect.MarkSnapshots order -> term.engine().post(new DamageMarker(term, order)::run);
         case Effect.AwaitExhaustion(var operation) ->
             term.engine().post(new ExhaustionWatch(term, operation)::schedule);
         case Effect.Start(var call) -> call.run();
@@ -265,6 +305,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
   @Override
   public void end() {
     vigil.end();
+    usage.end();
     term.metrics().end();
     stopPreparing.run();
     onEnd.run();
@@ -294,6 +335,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
     // timer would overtake the signs of life that wait for a busy core, and find servers silent.
     transaction.after(FailureDetector.TICK, _ -> term.engine().post(this::tick));
     metrics.update(transaction, term.nanos());
+    usage.tick(transaction.state());
     outages.sample(transaction);
     roster.tick(transaction);
     time.tick();
@@ -301,5 +343,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
     assignments.tick(transaction);
     vigil.tick(transaction);
     balancer.tick(transaction);
+    schedules.tick(transaction);
+    tenancy.tick(transaction);
   }
 }

@@ -1,10 +1,12 @@
 package io.refloat.coordinator;
 
 import io.refloat.coordinator.balancing.BalancerSettings;
+import io.refloat.coordinator.waves.WaveSender;
 import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Timeouts;
 import io.refloat.procedure.runner.RunnerSettings;
 import io.refloat.protocol.Address;
+import java.util.function.Consumer;
 
 /**
  * How one coordinator runs. Start from {@link #of}.
@@ -14,9 +16,12 @@ import io.refloat.protocol.Address;
  *     from its start
  * @param shortTailBytes each heir reads this much of a dead log itself; survivors split a longer
  *     one for them
+ * @param fewestToRelay calls to so many servers of a rack go through one of them
  * @param trustClocks takes the time from the machines that are up, however few they are
  * @param firstVersion the version at which a new cluster begins
  * @param onlyCountVerdicts does nothing about a rack or machine that is found silent as a whole
+ * @param manifestBytes a snapshot's manifest takes no further part once it has so many bytes of
+ *     them. A backup's pages, and the slices in which a table is cloned or removed, go by it too
  */
 public record CoordinatorSettings(
     String name,
@@ -26,10 +31,14 @@ public record CoordinatorSettings(
     Timeouts timeouts,
     long snapshotEvery,
     long shortTailBytes,
+    int fewestToRelay,
     BalancerSettings balancer,
     boolean trustClocks,
     ClusterVersion firstVersion,
-    boolean onlyCountVerdicts) {
+    boolean onlyCountVerdicts,
+    int manifestBytes) {
+  /** Some thousand shards, in a file that counts as small and is quick to apply as one record. */
+  public static final int USUAL_MANIFEST_BYTES = 512 << 10;
 
   /** All of its heirs read such a tail from one file node, whose link carries it some 15 times. */
   public static final long USUAL_SHORT_TAIL_BYTES = 128 << 10;
@@ -53,130 +62,52 @@ public record CoordinatorSettings(
         Timeouts.DEFAULT,
         RunnerSettings.USUAL_SNAPSHOT_EVERY,
         USUAL_SHORT_TAIL_BYTES,
+        WaveSender.USUAL_FEWEST_TO_RELAY,
         BalancerSettings.DEFAULT,
         false,
         ClusterVersion.NEWEST,
-        false);
+        false,
+        USUAL_MANIFEST_BYTES);
   }
 
   public CoordinatorSettings withAdvertised(Address address) {
-    return new CoordinatorSettings(
-        name,
-        rack,
-        listen,
-        address,
-        timeouts,
-        snapshotEvery,
-        shortTailBytes,
-        balancer,
-        trustClocks,
-        firstVersion,
-        onlyCountVerdicts);
+    return with(it -> it.advertised = address);
   }
 
   public CoordinatorSettings withTimeouts(Timeouts limits) {
-    return new CoordinatorSettings(
-        name,
-        rack,
-        listen,
-        advertised,
-        limits,
-        snapshotEvery,
-        shortTailBytes,
-        balancer,
-        trustClocks,
-        firstVersion,
-        onlyCountVerdicts);
+    return with(it -> it.timeouts = limits);
   }
 
   public CoordinatorSettings withSnapshotEvery(long records) {
-    return new CoordinatorSettings(
-        name,
-        rack,
-        listen,
-        advertised,
-        timeouts,
-        records,
-        shortTailBytes,
-        balancer,
-        trustClocks,
-        firstVersion,
-        onlyCountVerdicts);
+    return with(it -> it.snapshotEvery = records);
   }
 
   public CoordinatorSettings withShortTailBytes(long bytes) {
-    return new CoordinatorSettings(
-        name,
-        rack,
-        listen,
-        advertised,
-        timeouts,
-        snapshotEvery,
-        bytes,
-        balancer,
-        trustClocks,
-        firstVersion,
-        onlyCountVerdicts);
+    return with(it -> it.shortTailBytes = bytes);
+  }
+
+  public CoordinatorSettings withFewestToRelay(int servers) {
+    return with(it -> it.fewestToRelay = servers);
   }
 
   public CoordinatorSettings withBalancer(BalancerSettings other) {
-    return new CoordinatorSettings(
-        name,
-        rack,
-        listen,
-        advertised,
-        timeouts,
-        snapshotEvery,
-        shortTailBytes,
-        other,
-        trustClocks,
-        firstVersion,
-        onlyCountVerdicts);
+    return with(it -> it.balancer = other);
   }
 
   public CoordinatorSettings withTrustClocks(boolean trust) {
-    return new CoordinatorSettings(
-        name,
-        rack,
-        listen,
-        advertised,
-        timeouts,
-        snapshotEvery,
-        shortTailBytes,
-        balancer,
-        trust,
-        firstVersion,
-        onlyCountVerdicts);
+    return with(it -> it.trustClocks = trust);
   }
 
   public CoordinatorSettings withFirstVersion(ClusterVersion version) {
-    return new CoordinatorSettings(
-        name,
-        rack,
-        listen,
-        advertised,
-        timeouts,
-        snapshotEvery,
-        shortTailBytes,
-        balancer,
-        trustClocks,
-        version,
-        onlyCountVerdicts);
+    return with(it -> it.firstVersion = version);
   }
 
   public CoordinatorSettings withOnlyCountVerdicts(boolean onlyCount) {
-    return new CoordinatorSettings(
-        name,
-        rack,
-        listen,
-        advertised,
-        timeouts,
-        snapshotEvery,
-        shortTailBytes,
-        balancer,
-        trustClocks,
-        firstVersion,
-        onlyCount);
+    return with(it -> it.onlyCountVerdicts = onlyCount);
+  }
+
+  public CoordinatorSettings withManifestBytes(int bytes) {
+    return with(it -> it.manifestBytes = bytes);
   }
 
   /** The settings of the procedure log, for the process at {@code address}. */
@@ -184,5 +115,42 @@ public record CoordinatorSettings(
     return RunnerSettings.named(address.toString())
         .withTimeouts(timeouts)
         .withSnapshotEvery(snapshotEvery);
+  }
+
+  private CoordinatorSettings with(Consumer<Draft> change) {
+    var draft = new Draft();
+    change.accept(draft);
+    return draft.toSettings();
+  }
+
+  /** A copy of these settings that can be changed. */
+  private final class Draft {
+    Address advertised = advertised();
+    Timeouts timeouts = timeouts();
+    long snapshotEvery = snapshotEvery();
+    long shortTailBytes = shortTailBytes();
+    int fewestToRelay = fewestToRelay();
+    BalancerSettings balancer = balancer();
+    boolean trustClocks = trustClocks();
+    ClusterVersion firstVersion = firstVersion();
+    boolean onlyCountVerdicts = onlyCountVerdicts();
+    int manifestBytes = manifestBytes();
+
+    CoordinatorSettings toSettings() {
+      return new CoordinatorSettings(
+          name,
+          rack,
+          listen,
+          advertised,
+          timeouts,
+          snapshotEvery,
+          shortTailBytes,
+          fewestToRelay,
+          balancer,
+          trustClocks,
+          firstVersion,
+          onlyCountVerdicts,
+          manifestBytes);
+    }
   }
 }

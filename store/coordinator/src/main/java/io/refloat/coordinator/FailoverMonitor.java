@@ -96,7 +96,7 @@ final class FailoverMonitor implements AutoCloseable {
     lost = silent.lost();
     RunnerStatus status = runner.status();
     if (status.active()) {
-      fences.prepareForServersAt(silent.suspected());
+      fences.actOn(silent);
       return;
     }
     boolean isSuspected = silent.suspected().contains(status.activeName());
@@ -111,7 +111,11 @@ final class FailoverMonitor implements AutoCloseable {
             .count();
     if (rank == 0) {
       runner.logsOf(status.generation()).forEach(fences::prepare);
-      fences.prepareForServersAt(silent.suspected());
+      if (lost.contains(status.activeName())) {
+        fences.actOn(silent);
+      } else {
+        fences.prepareForServersAt(silent.suspected());
+      }
     }
     if (lost.contains(status.activeName())) {
       environment.after(

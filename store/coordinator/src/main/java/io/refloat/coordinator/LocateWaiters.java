@@ -1,15 +1,22 @@
 package io.refloat.coordinator;
 
+import com.google.common.collect.Lists;
+import io.refloat.coordinator.detection.FailureDetector;
+import io.refloat.coordinator.detection.Greetings;
 import io.refloat.environment.Environment;
 import io.refloat.procedure.runner.RunnerStatus;
 import io.refloat.protocol.Callers;
 import io.refloat.protocol.admin.LocateRequest;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +31,7 @@ final class LocateWaiters {
 
   // Guarded by this.
   private final Map<Long, CompletableFuture<@Nullable Void>> waiting = new LinkedHashMap<>();
+  private final Set<Long> ofServers = new HashSet<>();
   private long arrivals;
   private boolean missed;
 
@@ -45,6 +53,9 @@ final class LocateWaiters {
       }
       number = ++arrivals;
       waiting.put(number, turn);
+      if (request.getListedInCluster() != 0) {
+        ofServers.add(number);
+      }
     }
     Environment.Alarm alarm = environment.after(Duration.ofMillis(millis), () -> release(number));
     Callers.whenGone(
@@ -62,19 +73,41 @@ final class LocateWaiters {
     return was;
   }
 
-  /** Called once the status shows it. Returns at once. */
+  /**
+   * Called once the status shows it. Returns at once. Clients hear first, since they wait for news
+   * of heirs. Servers only have heartbeats and reports to make up for.
+   */
   void tookOver() {
-    environment.start("announce-takeover", () -> all().forEach(this::release));
+    environment.start(
+        "announce-takeover",
+        () -> {
+          Map<Boolean, List<Long>> byRole = byWhetherOfServers();
+          List<Long> servers = byRole.getOrDefault(true, List.of());
+          byRole.getOrDefault(false, List.of()).forEach(this::release);
+          releaseInTurn(Lists.partition(servers, Greetings.atOnce(servers.size())).iterator());
+        });
   }
 
-  private synchronized List<Long> all() {
-    return List.copyOf(waiting.keySet());
+  private void releaseInTurn(Iterator<List<Long>> groups) {
+    if (groups.hasNext()) {
+      groups.next().forEach(this::release);
+    }
+    if (groups.hasNext()) {
+      environment.after(
+          FailureDetector.TICK,
+          () -> environment.start("announce-takeover", () -> releaseInTurn(groups)));
+    }
+  }
+
+  private synchronized Map<Boolean, List<Long>> byWhetherOfServers() {
+    return waiting.keySet().stream().collect(Collectors.partitioningBy(ofServers::contains));
   }
 
   private void release(long number) {
     CompletableFuture<@Nullable Void> turn;
     synchronized (this) {
       turn = waiting.remove(number);
+      ofServers.remove(number);
     }
     if (turn != null) {
       turn.complete(null);

@@ -12,6 +12,8 @@ import io.refloat.coordinator.operations.CreateSnapshot;
 import io.refloat.coordinator.operations.CreateTable;
 import io.refloat.coordinator.operations.Refusable;
 import io.refloat.coordinator.recovery.RecoverServer;
+import io.refloat.coordinator.snapshots.ManifestFiles;
+import io.refloat.coordinator.snapshots.ManifestNumber;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterImage;
 import io.refloat.coordinator.state.ClusterState;
@@ -22,6 +24,8 @@ import io.refloat.coordinator.state.RowKey;
 import io.refloat.coordinator.state.RowKeyRange;
 import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.ShardState;
+import io.refloat.coordinator.state.Snapshot;
+import io.refloat.coordinator.state.SnapshotPart;
 import io.refloat.coordinator.state.SortedFileRef;
 import io.refloat.coordinator.state.TableId;
 import io.refloat.coordinator.state.TableState;
@@ -41,16 +45,20 @@ import io.refloat.procedure.ProcedureId;
 import io.refloat.procedure.Transaction;
 import io.refloat.procedure.testing.Scenario;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.StorageLayout;
 import io.refloat.storage.SharedStorage;
+import io.refloat.storage.StoragePath;
 import io.refloat.storage.memory.MemoryStorage;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.assertj.core.api.Assertions;
 import org.jspecify.annotations.Nullable;
 
@@ -124,6 +132,10 @@ final class ClusterScenario implements Scenario<ClusterState, ClusterChange, Eff
     }
   }
 
+  Stream<SnapshotPart> partsOf(Snapshot snapshot) {
+    return new ManifestFiles(storage).partsOf(snapshot);
+  }
+
   World world() {
     return outside.world;
   }
@@ -151,7 +163,7 @@ final class ClusterScenario implements Scenario<ClusterState, ClusterChange, Eff
   public Leader<ClusterState, ClusterChange, Effect> lead(
       Engine<ClusterState, ClusterChange, Effect> next) {
     engine = next;
-    var settings = CoordinatorSettings.of("c", "r", new Address("c", 1));
+    var settings = CoordinatorSettings.of("c", "r", new Address("c", 1)).withManifestBytes(1);
     var term = new Term(next, outside, outside, storage, settings.timeouts());
     var topology = new ClusterTopology(storage, List::of);
     leadership =
@@ -211,6 +223,8 @@ final class ClusterScenario implements Scenario<ClusterState, ClusterChange, Eff
   public boolean settled(ClusterState state) {
     return state.shards().stream().allMatch(ShardState::isSettled)
         && state.files().garbage().isEmpty()
+        && state.snapshots().unsettled().isEmpty()
+        && state.snapshots().discarded().isEmpty()
         && (!hasLoad || onTrial || state.load(LOAD).isPresent());
   }
 
@@ -246,10 +260,21 @@ final class ClusterScenario implements Scenario<ClusterState, ClusterChange, Eff
     assertThat(Invariants.violations(image)).isEmpty();
     assertThat(Invariants.leftovers(image)).hasSize(state.load(LOAD).isPresent() ? 1 : 0);
     assertThat(outside.world.shardsServed()).isEqualTo(image.shards().size());
-    var strays = new UnreferencedFiles(image);
-    assertThat(outside.world.paths().stream().filter(path -> !strays.contains(path)))
-        .containsAll(image.namedFiles())
-        .allMatch(path -> path.startsWith("logs/") || image.namedFiles().contains(path));
+    var settled = new ManifestNumber(requireNonNull(engine).generation(), 0);
+    var strays = new UnreferencedFiles(image, settled, new ManifestFiles(storage));
+    var named = new HashSet<>(image.namedFiles());
+    image.snapshots().stream()
+        .flatMap(this::partsOf)
+        .flatMap(SnapshotPart::paths)
+        .forEach(named::add);
+    Stream<String> manifests =
+        storage.list(StorageLayout.SNAPSHOT_MANIFESTS, "", Integer.MAX_VALUE).stream()
+            .map(StoragePath::name);
+    assertThat(
+            Stream.concat(outside.world.paths().stream(), manifests)
+                .filter(path -> !strays.contains(path)))
+        .containsAll(named)
+        .allMatch(path -> path.startsWith("logs/") || named.contains(path));
   }
 
   private void killTheDoomed(Transaction<ClusterState, ClusterChange, Effect> transaction) {

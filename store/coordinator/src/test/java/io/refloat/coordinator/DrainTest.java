@@ -165,6 +165,29 @@ class DrainTest {
   }
 
   @Test
+  void shardsThatOnlyADrainedServerCouldOpenAreNotOfflineAsLongAgainForEachTryToEmptyIt() {
+    SimulatedCluster.run(
+        1,
+        1,
+        3,
+        cluster -> {
+          cluster.complete(Ask.balancing(false));
+          cluster.complete(Ask.drain("s0"));
+          cluster.servers.get(1).standIn().failing = ShardCommand::hasOpen;
+          cluster.servers.get(2).node.kill();
+          cluster.sleep(Duration.ofSeconds(45));
+
+          for (int look = 0; look < 60; look++) {
+            assertThat(cluster.await("all serve", () -> cluster.status().getOfflineShards() == 0))
+                .isLessThan(Duration.ofSeconds(5));
+            cluster.sleep(Duration.ofSeconds(1));
+          }
+          cluster.servers.get(1).standIn().failing = _ -> false;
+          cluster.await("it is empty again", () -> cluster.shardCounts().getFirst() == 0);
+        });
+  }
+
+  @Test
   void aDrainedServerGetsNoOrphansWhileTheOnlyOtherIsLateForAMoment() {
     SimulatedCluster.run(
         1,

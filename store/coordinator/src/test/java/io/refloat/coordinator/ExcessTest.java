@@ -15,6 +15,7 @@ import io.refloat.coordinator.recovery.LostAssignments;
 import io.refloat.coordinator.recovery.RecoverServer;
 import io.refloat.coordinator.time.EnginePace;
 import io.refloat.coordinator.time.Timekeeping;
+import io.refloat.coordinator.waves.WaveSender;
 import io.refloat.coordinator.world.InstantWorld;
 import io.refloat.environment.Metrics;
 import io.refloat.environment.Timeouts;
@@ -120,7 +121,11 @@ class ExcessTest {
                     new ProcessClocks(node), "c", new EnginePace(Timeouts.DEFAULT), List::of),
                 false,
                 (_, _) -> {}),
-            new LostAssignments(term, evictions),
+            new LostAssignments(
+                term,
+                evictions,
+                new WaveSender(node, node, Timeouts.DEFAULT, 1, _ -> List.of()),
+                _ -> {}),
             _ -> {});
 
     assertThat(

@@ -5,11 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.ShardState;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.MapUpdate;
 import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.admin.CancelRequest;
 import io.refloat.protocol.admin.Operation;
+import io.refloat.protocol.admin.ShardLocation;
 import io.refloat.protocol.admin.SubmitRequest;
+import io.refloat.protocol.admin.UndropTable;
 import io.refloat.protocol.admin.WatchMapReply;
 import io.refloat.protocol.admin.WatchMapRequest;
 import java.time.Duration;
@@ -17,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** The core takes a large table a slice at a time, and its map goes to few clients at a time. */
@@ -60,6 +66,146 @@ class LargeTableTest {
           assertThat(cluster.awaitEnd(id).getState()).isEqualTo(Operation.State.ROLLED_BACK);
           assertThat(cluster.image().shards()).hasSize(before);
         });
+  }
+
+  @Test
+  void itsSnapshotAndItsUndoLeaveNothingInMemoryAndBringAllOfItBack() {
+    SimulatedCluster.run(
+        1,
+        1,
+        3,
+        cluster -> {
+          cluster.complete(create());
+          var snapshot = SubmitRequest.newBuilder().setTable("big");
+          snapshot.getCreateSnapshotBuilder().setName("s");
+          cluster.complete(snapshot);
+          cluster.complete(Ask.drop("big").setPurge(false));
+          cluster.await(
+              "both are stored",
+              () -> cluster.image().snapshots().stream().allMatch(it -> it.parts().isEmpty()));
+          assertThat(cluster.image().snapshots())
+              .hasSize(2)
+              .allMatch(it -> it.totals().shards() == SHARDS && it.stored().manifests().size() > 1);
+          assertThat(cluster.image().pinnedFiles()).isEmpty();
+          cluster.restartCoordinator(0);
+
+          cluster.complete(
+              SubmitRequest.newBuilder()
+                  .setTable("big")
+                  .setUndropTable(UndropTable.getDefaultInstance()));
+          assertThat(shardsIn(cluster.map("big"))).hasSize(SHARDS);
+        });
+  }
+
+  @Test
+  void noTurnOfTheCoreAddsRemovesOrChangesMoreThanASliceOfIt() {
+    SimulatedCluster.run(
+        1,
+        1,
+        40,
+        cluster -> {
+          cluster.complete(create());
+          var turns = new TurnSizes();
+          cluster.active().coordinator().watchSteps(turns);
+
+          var snapshot = SubmitRequest.newBuilder().setTable("big");
+          snapshot.getCreateSnapshotBuilder().setName("s");
+          cluster.complete(snapshot);
+          cluster.complete(Ask.drop("big").setPurge(false));
+          cluster.complete(undrop());
+          assertThat(shardsIn(cluster.map("big"))).hasSize(SHARDS);
+          cluster.complete(Ask.drop("big").setPurge(true));
+
+          assertThat(turns.most).isBetween(1_000, SHARDS / 2);
+        });
+  }
+
+  @Test
+  @KnownBug(id = "BK27", failsWith = "shards in one record")
+  void norOfATruncateOrARestore() {
+    SimulatedCluster.run(
+        1,
+        1,
+        3,
+        cluster -> {
+          cluster.complete(create());
+          var snapshot = SubmitRequest.newBuilder().setTable("big");
+          snapshot.getCreateSnapshotBuilder().setName("s");
+          cluster.complete(snapshot);
+          var turns = new TurnSizes();
+          cluster.active().coordinator().watchSteps(turns);
+
+          var truncate = SubmitRequest.newBuilder().setTable("big");
+          var _ = truncate.getDeleteRowsBuilder();
+          cluster.complete(truncate);
+          var restore = SubmitRequest.newBuilder();
+          restore.getRestoreSnapshotBuilder().setName("s");
+          cluster.complete(restore);
+
+          assertThat(turns.most).as("shards in one record").isLessThan(SHARDS / 2);
+        });
+  }
+
+  @Test
+  void aTakeoverCarriesOnAnUndropAndADropBetweenSlices() {
+    SimulatedCluster.run(
+        1,
+        1,
+        3,
+        cluster -> {
+          cluster.complete(create());
+          var ranges = shardsIn(cluster.map("big")).stream().map(ShardLocation::getRange).toList();
+          int others = cluster.image().shards().size() - SHARDS;
+
+          restartAfterASlice(cluster, Ask.drop("big").setPurge(false));
+          assertThat(cluster.image().shards()).hasSize(others);
+          restartAfterASlice(cluster, undrop());
+          assertThat(shardsIn(cluster.map("big"))).map(ShardLocation::getRange).isEqualTo(ranges);
+        });
+  }
+
+  private static void restartAfterASlice(SimulatedCluster cluster, SubmitRequest.Builder request)
+      throws Exception {
+    var sliced = new CompletableFuture<Boolean>();
+    int before = cluster.image().shards().size();
+    cluster
+        .active()
+        .coordinator()
+        .watchSteps(
+            (state, _) -> state.shards().size() == before ? () -> {} : () -> sliced.complete(true));
+    long id = cluster.submit(request);
+    sliced.get();
+    cluster.restartCoordinator(0);
+    assertThat(cluster.awaitEnd(id).getState()).isEqualTo(Operation.State.COMPLETED);
+  }
+
+  /** Counts the shards that one record has added, removed or changed. */
+  private static final class TurnSizes implements StepWatcher {
+    private final @Nullable ShardState[] byId = new ShardState[3 * SHARDS];
+    private int shardsBefore;
+    int most;
+
+    @Override
+    @SuppressWarnings("ReferenceEquality")
+    public Runnable stepped(ClusterState state, long generation) {
+      int kept = 0;
+      int changed = 0;
+      for (ShardState shard : state.shards()) {
+        int id = Math.toIntExact(shard.id().value());
+        kept += byId[id] == null ? 0 : 1;
+        changed += byId[id] == shard ? 0 : 1;
+        byId[id] = shard;
+      }
+      most = shardsBefore == 0 ? 0 : Math.max(most, changed + shardsBefore - kept);
+      shardsBefore = state.shards().size();
+      return () -> {};
+    }
+  }
+
+  private static SubmitRequest.Builder undrop() {
+    return SubmitRequest.newBuilder()
+        .setTable("big")
+        .setUndropTable(UndropTable.getDefaultInstance());
   }
 
   @Test

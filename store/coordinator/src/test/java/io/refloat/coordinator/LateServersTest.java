@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** After a power cut one server is back long before the rest, and is given all 150 shards. */
 class LateServersTest {
@@ -74,8 +75,9 @@ class LateServersTest {
   }
 
   /** As on slow storage: each open takes long, and none waits for another. */
-  @Test
-  void opensThatAllGetOnSideBySideAreNotBegunAgain() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10})
+  void opensThatAllGetOnSideBySideAreNotBegunAgain(int secondsApart) {
     afterAPowerCut(
         it -> {
           it.opensHeldUntil = Duration.ofSeconds(35);
@@ -83,10 +85,38 @@ class LateServersTest {
         },
         cluster -> {
           long lastEpoch = cluster.image().counters().epoch();
+          cluster.world.stalling =
+              open ->
+                  open.getShardId() % 2 == 0
+                      && cluster.simulation.elapsed().toSeconds() < 35 + secondsApart;
           IntStream.range(1, SERVERS).forEach(cluster::restartServer);
           cluster.awaitRecovered(SERVERS);
 
           assertThat(cluster.image().counters().epoch()).isEqualTo(lastEpoch);
+        });
+  }
+
+  /** Storage is as slow for the peer, whose open has taken little time only because it is young. */
+  @Test
+  void norAreTheyOnceAPeerHasBegunAnOpenOfItsOwn() {
+    Consumer<StandIn> onSlowStorage =
+        it -> {
+          it.opensHeldUntil = Duration.ofSeconds(21);
+          it.bytesPerSecond = 100 << 10;
+        };
+    afterAPowerCut(
+        onSlowStorage,
+        cluster -> {
+          long lastEpoch = cluster.image().counters().epoch();
+          for (int i = 1; i < SERVERS; i++) {
+            cluster.restartServer(i);
+            cluster.servers.get(i).onJoining = onSlowStorage;
+          }
+          cluster.sleep(Duration.ofSeconds(1));
+          cluster.complete(Ask.create("v", ""));
+          cluster.awaitRecovered(SERVERS);
+
+          assertThat(cluster.image().counters().epoch()).isEqualTo(lastEpoch + 1);
         });
   }
 

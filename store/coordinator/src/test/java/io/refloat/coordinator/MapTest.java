@@ -116,6 +116,32 @@ class MapTest {
   }
 
   @Test
+  void followersThatKnowTheHeirsAreNotCalledForEachOpen() {
+    SimulatedCluster.run(
+        1,
+        1,
+        4,
+        cluster -> {
+          List<SimulatedFollower> followers = follow(cluster, "t", 3, /* columns= */ true);
+          awaitAgreement(cluster, "t", followers);
+          cluster.sleep(Duration.ofSeconds(1));
+          cluster.world.logEntryBytes = 100;
+          for (int i = 1; i < 4; i++) {
+            cluster.servers.get(i).standIn().eachOpenTakes = Duration.ofMillis(150L * i);
+          }
+          SimulatedFollower follower = followers.getFirst();
+          int callsBefore = follower.calls;
+
+          cluster.servers.getFirst().node.kill();
+          cluster.awaitRecovered(1);
+
+          assertThat(follower.hints).hasSizeGreaterThan(1);
+          assertThat(follower.calls - callsBefore).isLessThanOrEqualTo(2);
+          awaitAgreement(cluster, "t", followers);
+        });
+  }
+
+  @Test
   void aLongMapAndLongNewsComeInPages() {
     SimulatedCluster.run(
         1,

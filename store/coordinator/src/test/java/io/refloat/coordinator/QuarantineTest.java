@@ -61,9 +61,13 @@ class QuarantineTest {
         1,
         3,
         cluster -> {
+          // Another shard shares its first crashes, or those might single it out one too soon.
+          cluster.complete(Ask.move("t", "x", cluster.ownerOf("m").name));
           long poison = poison(cluster);
           for (int deaths = 1; deaths < ShardState.DEATHS_FOR_QUARANTINE; deaths++) {
-            cluster.restartServer(awaitHeir(cluster, poison));
+            int heir = awaitHeir(cluster, poison);
+            cluster.complete(Ask.move("t", "x", "s" + heir));
+            cluster.restartServer(heir);
           }
           SimulatedServer last = cluster.servers.get(awaitHeir(cluster, poison));
           SimulatedServer target =

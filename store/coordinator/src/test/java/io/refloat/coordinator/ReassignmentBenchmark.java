@@ -3,11 +3,13 @@ package io.refloat.coordinator;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.grpc.MethodDescriptor;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.format.ClusterDomain;
 import io.refloat.coordinator.operations.CreateTable;
+import io.refloat.coordinator.state.CheckpointRef;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.IncarnationId;
@@ -35,6 +37,12 @@ import io.refloat.protocol.control.CommandResult;
 import io.refloat.protocol.control.HeartbeatRequest;
 import io.refloat.protocol.control.PrepareReply;
 import io.refloat.protocol.control.PrepareRequest;
+import io.refloat.protocol.silence.SilenceReport;
+import io.refloat.protocol.silence.SilenceReportReply;
+import io.refloat.protocol.wave.Answer;
+import io.refloat.protocol.wave.WaveReply;
+import io.refloat.protocol.wave.WaveRequest;
+import io.refloat.protocol.waves.Notices;
 import io.refloat.storage.Locator;
 import io.refloat.storage.StoragePath;
 import io.refloat.storage.memory.Faults;
@@ -60,7 +68,7 @@ import java.util.stream.IntStream;
 final class ReassignmentBenchmark implements Network {
   private static final int RACKS = 15;
   private static final int SHARDS_EACH = 400;
-  private static final int FILES_EACH = 6;
+  private static final int FILES_EACH = 8;
   private static final int LOSSES = 4;
   private static final Duration SUSPECTED_FOR = ofMillis(100);
 
@@ -74,9 +82,11 @@ final class ReassignmentBenchmark implements Network {
   private final AtomicLong lastPrepare = new AtomicLong();
   private final AtomicLong lastFenceBegun = new AtomicLong();
   private final AtomicLong lastCommand = new AtomicLong();
-  private final AtomicLong commandBytes = new AtomicLong();
+  private final AtomicLong calls = new AtomicLong();
+  private final AtomicLong bytesSent = new AtomicLong();
   private final Engine<ClusterState, ClusterChange, Effect> engine;
   private final int servers;
+  private volatile long orphans;
 
   private ReassignmentBenchmark(int servers) {
     this.servers = servers;
@@ -111,8 +121,11 @@ final class ReassignmentBenchmark implements Network {
     for (int i = 1; i <= servers; i++) {
       var id = new IncarnationId(i);
       var joined = new ClusterChange.ServerJoined("s" + i, "r" + i % RACKS, addressOf(i), i);
-      storage.createLog(new StoragePath(StorageLayout.serverLog(i))).append(new byte[64 << 10]);
-      engine.post(it -> List.of(joined, new ClusterChange.ServerReady(id)).forEach(it::change));
+      storage.createLog(new StoragePath(StorageLayout.serverLog(i))).append(new byte[200 << 10]);
+      var place = new CheckpointRef.Place(1, ByteString.copyFrom(new byte[84]), 0, 1, 0);
+      var manifest = new ClusterChange.ManifestRecorded(id, place, List.of());
+      engine.post(
+          it -> List.of(joined, new ClusterChange.ServerReady(id), manifest).forEach(it::change));
     }
     List<RowKey> keys =
         IntStream.range(1, servers * SHARDS_EACH)
@@ -146,6 +159,7 @@ final class ReassignmentBenchmark implements Network {
       report
           .addLoadsBuilder()
           .setShardId(id.value())
+          .setTableId(shard.table().value())
           .setRequestsPerSecond(rate)
           .setUnflushedBytes(rate * 500_000L);
     }
@@ -159,7 +173,9 @@ final class ReassignmentBenchmark implements Network {
             .mapToObj(i -> addressOf(i).toString())
             .collect(Collectors.toSet());
     inherited.set(0);
-    commandBytes.set(0);
+    calls.set(0);
+    bytesSent.set(0);
+    orphans = engine.transact(it -> shardsAt(lost, it.state())).join();
     long coreBefore = coreCpuNanos();
     silence.publish(new SilentNodes(lost, Set.of(), Set.of(), Set.of()));
     Thread.sleep(SUSPECTED_FOR);
@@ -167,13 +183,21 @@ final class ReassignmentBenchmark implements Network {
     silence.publish(new SilentNodes(lost, lost, Set.of(), Set.of()));
     awaitRest();
     System.out.printf(
-        "%d orphans; ms after the verdict: prepared %.0f, fences begun %.0f, commands %.0f (%d KB); core's CPU until all is done %d%n",
+        "%d orphans; ms after the verdict: prepared %.0f, fences begun %.0f, commands %.0f (%d calls, %d KB); core's CPU until all is done %d%n",
         inherited.get(),
         (lastPrepare.get() - verdict) / 1e6,
         (lastFenceBegun.get() - verdict) / 1e6,
         (lastCommand.get() - verdict) / 1e6,
-        commandBytes.get() >> 10,
+        calls.get(),
+        bytesSent.get() >> 10,
         (coreCpuNanos() - coreBefore) / 1_000_000);
+  }
+
+  private static long shardsAt(Set<String> addresses, ClusterState state) {
+    return state.servers().latest().stream()
+        .filter(it -> addresses.contains(it.address().toString()))
+        .mapToLong(it -> state.shardsOn(it.incarnation()).size())
+        .sum();
   }
 
   private long coreCpuNanos() {
@@ -201,25 +225,54 @@ final class ReassignmentBenchmark implements Network {
   public <Q, R> CompletableFuture<R> call(
       Address to, MethodDescriptor<Q, R> method, Q request, Duration timeout) {
     int bytes = ((MessageLite) request).toByteArray().length;
-    return (CompletableFuture<R>)
-        switch (request) {
-          case CommandRequest commands -> obey(commands, bytes);
-          case AttendRequest attend ->
-              answer(AttendReply.getDefaultInstance(), attend.getWaitMillis());
-          case PrepareRequest prepare -> {
-            drafts.put(prepare.getDraft(), prepare.getOpensCount());
-            lastPrepare.set(environment.nanos());
-            yield answer(PrepareReply.newBuilder().setKeepsDraft(true).build(), 1);
-          }
-          default -> new CompletableFuture<>();
-        };
+    if (!(request instanceof AttendRequest) && inherited.get() < orphans) {
+      calls.incrementAndGet();
+      bytesSent.addAndGet(bytes);
+    }
+    return (CompletableFuture<R>) serve(request);
   }
 
-  private CompletableFuture<Object> obey(CommandRequest request, int bytes) {
+  private CompletableFuture<Object> passOn(WaveRequest wave) {
+    var server =
+        new Notices.Recipient() {
+          @Override
+          @SuppressWarnings("unchecked") // each kind of request has its own kind of reply
+          public <Q, R> CompletableFuture<R> call(MethodDescriptor<Q, R> method, Q request) {
+            return (CompletableFuture<R>) serve(request);
+          }
+        };
+    List<CompletableFuture<Answer>> answers =
+        wave.getRecipientsList().stream()
+            .flatMap(it -> it.getNoticesList().stream())
+            .map(it -> Notices.deliver(Notices.whole(it, wave), server))
+            .toList();
+    return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
+        .thenApply(
+            _ ->
+                WaveReply.newBuilder()
+                    .addAllAnswers(answers.stream().map(CompletableFuture::join).toList())
+                    .build());
+  }
+
+  private CompletableFuture<Object> serve(Object request) {
+    return switch (request) {
+      case WaveRequest wave -> passOn(wave);
+      case SilenceReport _ -> answer(SilenceReportReply.getDefaultInstance(), 1);
+      case CommandRequest commands -> obey(commands);
+      case AttendRequest attend -> answer(AttendReply.getDefaultInstance(), attend.getWaitMillis());
+      case PrepareRequest prepare -> {
+        drafts.put(prepare.getDraft(), prepare.getOpensCount());
+        lastPrepare.set(environment.nanos());
+        yield answer(PrepareReply.newBuilder().setKeepsDraft(true).build(), 1);
+      }
+      default -> new CompletableFuture<>();
+    };
+  }
+
+  private CompletableFuture<Object> obey(CommandRequest request) {
     int count = drafts.getOrDefault(request.getDraft(), request.getCommandsCount());
     if (request.getDeadLogsCount() > 0) {
       lastCommand.set(environment.nanos());
-      commandBytes.addAndGet(bytes);
       inherited.addAndGet(count);
     }
     var done = CommandResult.newBuilder().setState(CommandResult.State.DONE).build();

@@ -47,6 +47,33 @@ class RecoveryTest {
   }
 
   @Test
+  void aSlowServerIsInNoPlanForOrphans() {
+    SimulatedCluster.run(
+        1,
+        1,
+        6,
+        cluster -> {
+          SimulatedServer slow = cluster.servers.getLast();
+          slow.overslept = Duration.ofMillis(30);
+          slow.dawdles = Duration.ofMillis(100);
+          cluster.sleep(Duration.ofSeconds(8));
+          cluster
+              .active()
+              .storage()
+              .inject(
+                  (call, _) ->
+                      new Faults.Fate.Succeed(
+                          Duration.ofMillis(call == Faults.Call.FENCE ? 200 : 1), Duration.ZERO));
+
+          cluster.servers.getFirst().node.kill();
+          cluster.awaitRecovered(1);
+
+          assertThat(cluster.servers).anyMatch(it -> it.timesPrepared > 0);
+          assertThat(slow.timesPrepared).isZero();
+        });
+  }
+
+  @Test
   void eachHeirOfALostRackLooksThroughOneLog() {
     SimulatedCluster.run(
         1,

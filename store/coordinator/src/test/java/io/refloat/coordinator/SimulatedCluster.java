@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
+import io.refloat.coordinator.snapshots.ManifestFiles;
 import io.refloat.coordinator.state.ClusterImage;
 import io.refloat.coordinator.state.Invariants;
+import io.refloat.coordinator.state.SnapshotPart;
 import io.refloat.coordinator.world.SimulatedServer;
 import io.refloat.coordinator.world.SlowCore;
 import io.refloat.coordinator.world.World;
@@ -29,10 +31,12 @@ import io.refloat.protocol.admin.SubmitRequest;
 import io.refloat.protocol.admin.WatchMapRequest;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
+import io.refloat.storage.StoragePath;
 import io.refloat.storage.memory.Faults;
 import io.refloat.storage.memory.MemoryStorage;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
@@ -288,7 +292,16 @@ final class SimulatedCluster {
     world.check();
     assertThat(Invariants.violations(image)).isEmpty();
     assertThat(Invariants.leftovers(image)).isEmpty();
-    assertThat(image.namedFiles()).allMatch(world.paths()::contains);
+    var named = new HashSet<>(image.namedFiles());
+    image.snapshots().stream()
+        .flatMap(new ManifestFiles(storage)::partsOf)
+        .flatMap(SnapshotPart::paths)
+        .forEach(named::add);
+    assertThat(named)
+        .allMatch(
+            it ->
+                world.paths().contains(it)
+                    || storage.list(it, "", 1).contains(new StoragePath(it)));
   }
 
   private Member launchCoordinator(int index) throws Exception {

@@ -65,7 +65,10 @@ class SnapshotCrashTest {
         new DeleteSnapshot("s"),
         Trouble.CANCEL,
         ClusterScenario::withSnapshot,
-        (_, state) -> assertThat(state.image().sharedFiles()).isEmpty());
+        (_, state) -> {
+          assertThat(state.image().sharedFiles()).isEmpty();
+          assertThat(state.image().pinnedFiles()).isEmpty();
+        });
   }
 
   @ParameterizedTest
@@ -197,7 +200,7 @@ class SnapshotCrashTest {
   private static List<Edit> editsOf(
       ClusterScenario scenario, ClusterState state, Collection<Snapshot> snapshots) {
     return snapshots.stream()
-        .flatMap(it -> it.parts().stream())
+        .flatMap(scenario::partsOf)
         .flatMap(it -> scenario.world().editsIn(it.contents(), state))
         .filter(SnapshotCrashTest::isOfFirstTable)
         .toList();

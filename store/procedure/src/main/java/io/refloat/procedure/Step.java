@@ -13,6 +13,9 @@ public interface Step<S, C, E> {
   /** The procedure that is running. */
   ProcedureId id();
 
+  /** As given to {@link Transaction#attribute}, or empty. */
+  String submitter();
+
   /** The state, to be read only. It does not yet show this run's changes. */
   S state();
 

@@ -50,6 +50,9 @@ public interface View<S> {
   /** Of the ended procedures that are remembered, up to {@code limit} by falling id. */
   List<ProcedureStatus> latestEnded(int limit);
 
+  /** The live procedures of a class, also those that wait for their locks. Looks at every one. */
+  <P> List<P> live(Class<P> kind);
+
   /** The live procedures that were submitted as attended. */
   List<ProcedureId> attended();
 

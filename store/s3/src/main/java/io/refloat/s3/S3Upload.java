@@ -8,6 +8,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -42,6 +43,8 @@ final class S3Upload implements ObjectStore.Upload {
   /** From the first part until the commit. */
   private @Nullable String uploadId;
 
+  private @Nullable String tag;
+
   S3Upload(S3Store store, String key) {
     this.store = store;
     this.key = key;
@@ -62,8 +65,14 @@ final class S3Upload implements ObjectStore.Upload {
 
   @Override
   public void commit() throws IOException {
-    requireTag(parts.isEmpty() ? sendWhole(null) : joinParts());
+    tag = parts.isEmpty() ? sendWhole(null) : joinParts();
+    requireTag(tag);
     uploadId = null;
+  }
+
+  @Override
+  public Optional<String> digest() {
+    return S3Store.digestOf(tag);
   }
 
   /** In one request however large, since a server may heed the condition only in such a one. */
@@ -85,8 +94,8 @@ final class S3Upload implements ObjectStore.Upload {
   /**
    * S3 sends its 200 before it knows the outcome, and the SDK takes an empty body for a success.
    */
-  private void requireTag(@Nullable String tag) throws IOException {
-    if (tag == null) {
+  private void requireTag(@Nullable String given) throws IOException {
+    if (given == null) {
       throw new IOException("S3 did not confirm that it has stored " + key);
     }
   }
@@ -139,8 +148,8 @@ final class S3Upload implements ObjectStore.Upload {
             .uploadId(uploadId)
             .partNumber(number)
             .contentMD5(Md5Utils.md5AsBase64(unsent.newInput()));
-    String tag = store.call(key, () -> client.uploadPart(request.build(), body())).eTag();
-    parts.add(CompletedPart.builder().partNumber(number).eTag(tag).build());
+    String ofPart = store.call(key, () -> client.uploadPart(request.build(), body())).eTag();
+    parts.add(CompletedPart.builder().partNumber(number).eTag(ofPart).build());
     unsent = ByteString.EMPTY;
   }
 

@@ -10,9 +10,12 @@ import com.sun.net.httpserver.HttpServer;
 import io.refloat.backup.BackupException;
 import io.refloat.backup.ObjectStore;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
@@ -83,6 +86,66 @@ class OddRepliesTest {
 
     assertThat(store.expires("doomed")).isTrue();
     assertThat(store.expires("lasting")).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"x-amz-expiration", "x-amz-restore", "archived"})
+  void anObjectThatMayNotBeReadLaterHasNoDigest(String trouble) throws IOException {
+    answer(
+        call -> {
+          boolean isDoomed = call.getRequestURI().getPath().endsWith("doomed");
+          call.getResponseHeaders().add("ETag", "\"tag\"");
+          if (isDoomed && trouble.equals("archived")) {
+            reply(call, 403, "<Error><Code>InvalidObjectState</Code></Error>");
+            return;
+          }
+          call.getResponseHeaders().add(isDoomed ? trouble : "x-other", "soon");
+          reply(call, 206, "!");
+        });
+
+    assertThat(store.digest("doomed")).isEmpty();
+    assertThat(store.digest("lasting")).contains("tag");
+  }
+
+  @Test
+  void aFileThatADeletionOfManyRefusesIsNotTakenForDeleted() {
+    answer(
+        call -> {
+          if (call.getRequestMethod().equals("POST")) {
+            reply(
+                call,
+                200,
+                "<DeleteResult><Error><Key>b</Key><Code>AccessDenied</Code></Error></DeleteResult>");
+          } else {
+            reply(call, 403, "<Error><Code>AccessDenied</Code></Error>");
+          }
+        });
+
+    assertThatThrownBy(() -> store.deleteAll(List.of("a", "b"))).hasMessageContaining("backups/b");
+  }
+
+  @Test
+  void aReadThatIsAbandonedDownloadsNoMore() throws IOException {
+    long length = 1L << 30;
+    var sent = new CompletableFuture<Long>();
+    answer(
+        call -> {
+          long bytes = 0;
+          try (call) {
+            call.sendResponseHeaders(200, length);
+            for (var chunk = new byte[1 << 20]; bytes < length; bytes += chunk.length) {
+              call.getResponseBody().write(chunk);
+            }
+          } finally {
+            sent.complete(bytes);
+          }
+        });
+
+    try (InputStream in = store.open("file")) {
+      assertThat(in.readNBytes(100)).hasSize(100);
+    }
+
+    assertThat(sent.join()).isLessThan(length);
   }
 
   @Test

@@ -35,6 +35,11 @@ class S3RepositoryTest extends RepositoryContract {
     return "s3://backups/of team/" + PLACES.incrementAndGet();
   }
 
+  @Override
+  protected boolean keepsDigests() {
+    return true;
+  }
+
   @Test
   void aMissingBucketIsNotTakenForAnEmptyOne() throws IOException {
     try (var repository = new BackupLocation("s3://misspelt").open()) {

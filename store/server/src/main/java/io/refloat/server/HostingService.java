@@ -18,6 +18,8 @@ import io.refloat.protocol.control.HostingGrpc;
 import io.refloat.protocol.control.InspectReply;
 import io.refloat.protocol.control.PrepareReply;
 import io.refloat.protocol.control.PrepareRequest;
+import io.refloat.protocol.waves.WaveService;
+import io.refloat.server.hosting.CommandHandler;
 import io.refloat.server.hosting.HostedShard;
 import io.refloat.server.hosting.HostedShardId;
 import io.refloat.server.lifecycle.ServerCounters;
@@ -61,6 +63,8 @@ final class HostingService {
             HostingGrpc.getWitnessMethod(),
             _ -> CompletableFuture.completedFuture(process.clock().report()))
         .addBlocking(HostingGrpc.getInspectMethod(), process.environment(), _ -> inspect());
+    WaveService.addTo(
+        routes, process.network(), process.environment(), process.settings().timeouts());
   }
 
   private CommandReply command(CommandRequest request)
@@ -79,8 +83,10 @@ final class HostingService {
     return reply;
   }
 
-  private CompletableFuture<PrepareReply> prepare(PrepareRequest request) {
-    addressed(request.getTo()).commands().prepare(request);
+  private CompletableFuture<PrepareReply> prepare(PrepareRequest packed) {
+    CommandHandler commands = addressed(packed.getTo()).commands();
+    PrepareRequest request = DraftedOpens.unpack(packed);
+    commands.prepare(request);
     return CompletableFuture.completedFuture(drafts.keep(request));
   }
 
@@ -99,8 +105,15 @@ final class HostingService {
       throw refusal("the shard is not open here");
     }
     var reply = ChooseSplitKeyReply.newBuilder();
+    if (request.getByLoad() && request.getParts() > 0) {
+      hosted
+          .keySample()
+          .cut(request.getParts())
+          .forEach(it -> reply.addCuts(ByteString.copyFrom(it)));
+      return reply.build();
+    }
     if (request.getByLoad()) {
-      return reply.setKey(ByteString.copyFrom(hosted.divideLoad())).build();
+      return reply.setKey(ByteString.copyFrom(hosted.keySample().divide())).build();
     }
     try {
       if (request.getParts() > 0) {
@@ -152,7 +165,7 @@ final class HostingService {
             .setRequestsRefused(counters.requestsRefused().sum());
     Incarnation incarnation = incarnations.current();
     if (incarnation != null) {
-      incarnation.describe(reply);
+      incarnation.describe(reply.setInherited(incarnation.inherited()));
     }
     return reply.build();
   }

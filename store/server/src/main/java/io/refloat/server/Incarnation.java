@@ -1,9 +1,10 @@
 package io.refloat.server;
 
 import io.refloat.environment.StragglerRule;
+import io.refloat.protocol.control.HeirReport;
 import io.refloat.protocol.control.InspectReply;
 import io.refloat.server.checkpoint.Checkpointer;
-import io.refloat.server.hosting.CacheWarmer;
+import io.refloat.server.checkpoint.ClosingCheckpointer;
 import io.refloat.server.hosting.CommandHandler;
 import io.refloat.server.hosting.FileReports;
 import io.refloat.server.hosting.HostedShard;
@@ -20,14 +21,13 @@ import io.refloat.server.maintenance.FlushNoteWriter;
 import io.refloat.server.maintenance.MaintenanceScheduler;
 import io.refloat.server.maintenance.WalTrimmer;
 import io.refloat.server.recovery.PreparedCheckpoints;
-import io.refloat.server.recovery.PreparedEdits;
 import io.refloat.server.recovery.RecoveryContext;
 import io.refloat.server.recovery.WalSplitter;
 import io.refloat.server.rpc.DataService;
 import io.refloat.server.rpc.ReadHandler;
 import io.refloat.server.rpc.WriteHandler;
+import io.refloat.server.usage.UsageReporter;
 import io.refloat.server.wal.FenceCheck;
-import io.refloat.server.wal.GroupCommitTimer;
 import io.refloat.server.wal.StorageClockCheck;
 import io.refloat.server.wal.WriteAheadLog;
 import io.refloat.shard.PinnedMemtables;
@@ -69,8 +69,8 @@ final class Incarnation {
         new Lifetime(
             "Incarnation " + number + " of " + settings.identity().name(), process.environment());
     Executor afterTurn = process.network().afterTurn(process.environment());
-    var beat = new GroupCommitTimer(settings.gather(), process.environment());
-    log = new WriteAheadLog(writer, beat, settings.timeouts().late(), afterTurn, lifetime);
+    Executor logLoop = process.network().logLoop(process.environment());
+    log = new WriteAheadLog(writer, settings.timeouts().late(), logLoop, lifetime);
 
     var host =
         new HostingContext(
@@ -79,7 +79,8 @@ final class Incarnation {
             log,
             new FileReports(
                 number, process.coordinator(), settings.timeouts().forARecord(), lifetime),
-            settings.flush().memoryBytes());
+            settings.flush().memoryBytes(),
+            settings.flush().shardBytes());
     var cache = new BlockCache(settings.blockCacheBytes(0), process.environment());
     var heldTables = new PinnedMemtables(process.environment());
     var context =
@@ -110,7 +111,12 @@ final class Incarnation {
             process.storage(),
             process.scheduler(),
             counters);
-    rounds = new Checkpointer(number, settings.ahead(), shards, host, process.storage(), cache);
+    long outlineBytes = settings.flush().memoryBytes() / 32;
+    rounds =
+        new Checkpointer(number, settings.ahead(), shards, host, process.storage(), outlineBytes);
+    lifetime.startDedicated(
+        "closing-checkpoints",
+        new ClosingCheckpointer(number, host, process.storage())::closeUntilOver);
     lifetime.start("log-trimmer", new WalTrimmer(rounds::logNeededFrom, host)::trimUntilOver);
     new FlushNoteWriter(number, settings.flush(), shards, host, process.storage())
         .start(settings.timeouts().heartbeat());
@@ -126,18 +132,10 @@ final class Incarnation {
             memory,
             new PreparedCheckpoints(
                 process.storage(), memory, process.environment(), settings.timeouts().silence()),
-            new PreparedEdits(
-                process.network(), memory, process.environment(), settings.timeouts().silence()),
             new StragglerRule(settings.timeouts().stall()),
             counters);
-    opener =
-        new ShardOpener(
-            context,
-            memory,
-            heir,
-            new CacheWarmer(shards, process.scheduler(), lifetime),
-            settings.rebuiltBytes(),
-            settings.timeouts());
+    opener = new ShardOpener(context, memory, heir, settings.rebuiltBytes(), settings.timeouts());
+
     commands = new CommandHandler(shards, host, opener, settings.mostShards());
 
     TimeMarks.start(shards, host, process.storage(), settings.timeouts());
@@ -146,7 +144,7 @@ final class Incarnation {
         new FenceCheck(
             log,
             upkeep::space,
-            process.witnesses()::heardStorage,
+            process.witnesses()::roundOfStorage,
             settings.timeouts().lag(),
             afterTurn,
             lifetime);
@@ -155,8 +153,21 @@ final class Incarnation {
             number,
             host.log(),
             shards,
-            new WriteHandler(shards, host, upkeep, fenceCheck, number, process.network().version()),
-            new ReadHandler(shards, fenceCheck, process.network().version(), process.environment()),
+            new WriteHandler(
+                shards,
+                host,
+                upkeep,
+                fenceCheck,
+                process.access(),
+                process.scheduler().limits(),
+                number,
+                process.network().version()),
+            new ReadHandler(
+                shards,
+                fenceCheck,
+                process.access(),
+                process.network().version(),
+                process.environment()),
             new StorageClockCheck(
                 log,
                 settings.identity().rack(),
@@ -165,6 +176,9 @@ final class Incarnation {
                 settings.timeouts(),
                 afterTurn,
                 process.environment()));
+    new UsageReporter(
+            number, process.scheduler(), process.coordinator(), process.network().version())
+        .start(lifetime);
     probe = new StorageProbe(process.storage(), lifetime.environment());
     heartbeats =
         new ServerHeartbeats(
@@ -176,6 +190,7 @@ final class Incarnation {
             upkeep::space,
             process.network().version(),
             process.witnesses(),
+            process.rules(),
             settings.timeouts());
   }
 
@@ -211,6 +226,10 @@ final class Incarnation {
     return commands;
   }
 
+  HeirReport inherited() {
+    return opener.report();
+  }
+
   WalSplitter stretches() {
     return stretches;
   }
@@ -233,6 +252,7 @@ final class Incarnation {
       inheriting += shard.isInheriting() ? 1 : 0;
       unflushedBytes += shard.ledger().unrecordedBytes();
       unflushedEdits += shard.ledger().unrecordedEdits();
+      reply.setAskedMicros(Math.max(reply.getAskedMicros(), shard.firstAskedMicros()));
     }
     reply
         .setIncarnation(number)

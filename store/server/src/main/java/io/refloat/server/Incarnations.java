@@ -135,6 +135,7 @@ final class Incarnations {
                 .get();
         process.witnesses().told(sentMicros, reply.getTime());
         process.network().version().learn(new ClusterVersion(reply.getClusterVersion()));
+        process.rules().learn(reply.getRules());
         return reply.getIncarnation();
       } catch (ExecutionException | StorageException e) {
         if (Integer.bitCount(failures) == 1) {

@@ -8,6 +8,8 @@ import io.refloat.server.lifecycle.ServerClock;
 import io.refloat.server.lifecycle.ServerCounters;
 import io.refloat.server.lifecycle.Witnesses;
 import io.refloat.server.scheduling.RequestScheduler;
+import io.refloat.server.tenants.AccessChecks;
+import io.refloat.server.tenants.KnownRules;
 import io.refloat.shard.budget.MemoryBudget;
 import io.refloat.storage.SharedStorage;
 
@@ -23,4 +25,6 @@ record ProcessContext(
     ServerClock clock,
     Witnesses witnesses,
     SilenceFeed silence,
+    KnownRules rules,
+    AccessChecks access,
     ServerCounters counters) {}

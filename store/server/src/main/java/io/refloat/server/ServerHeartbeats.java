@@ -13,10 +13,12 @@ import io.refloat.protocol.Limits;
 import io.refloat.protocol.control.HeartbeatRequest;
 import io.refloat.protocol.control.MembershipGrpc;
 import io.refloat.protocol.control.ShardLoad;
+import io.refloat.server.hosting.FileReports;
 import io.refloat.server.hosting.HostedShard;
 import io.refloat.server.hosting.HostedShards;
 import io.refloat.server.hosting.HostingContext;
 import io.refloat.server.lifecycle.Witnesses;
+import io.refloat.server.tenants.KnownRules;
 import io.refloat.storage.StorageProbe;
 import io.refloat.storage.StorageSpace;
 import java.time.Duration;
@@ -41,6 +43,7 @@ final class ServerHeartbeats {
   private final ShortageWitness shortage = new ShortageWitness();
   private final VersionGate version;
   private final Witnesses witnesses;
+  private final KnownRules rules;
   private final Environment environment;
   private final Timeouts timeouts;
   private final AtomicReference<List<ShardLoad>> loads = new AtomicReference<>(List.of());
@@ -57,6 +60,7 @@ final class ServerHeartbeats {
       Supplier<StorageSpace> space,
       VersionGate version,
       Witnesses witnesses,
+      KnownRules rules,
       Timeouts timeouts) {
     this.version = version;
     this.incarnation = incarnation;
@@ -66,6 +70,7 @@ final class ServerHeartbeats {
     this.probe = probe;
     this.space = space;
     this.witnesses = witnesses;
+    this.rules = rules;
     this.timeouts = timeouts;
     this.environment = host.lifetime().environment();
     this.loadsReportedNanos = environment.nanos();
@@ -97,16 +102,19 @@ final class ServerHeartbeats {
               .setLogStalledMillis(saturated(host.log().stalledFor().toMillis()))
               .setCatalogUnansweredMillis(saturated(probe.unansweredFor().toMillis()));
       reportShortage(request);
+      request.setRules(rules.stamp());
       if (beat % Limits.BEATS_PER_LOAD_REPORT == 0) {
         // Elsewhere, since it takes locks that busy requests hold.
         environment.start("measure-loads", () -> loads.set(measureLoads()));
       }
       request.addAllLoads(requireNonNull(loads.getAndSet(List.of())));
       HeartbeatRequest built = request.build();
+      FileReports reports = host.reports();
+      HeartbeatRequest first = reports.withRepeats(built);
       coordinator
           .callAfresh(
               MembershipGrpc.getHeartbeatMethod(),
-              () -> built.toBuilder().setGeneration(coordinator.generation()).build(),
+              () -> reports.withRepeats(built),
               timeouts.silence())
           .thenAccept(
               reply -> {
@@ -116,8 +124,11 @@ final class ServerHeartbeats {
                   host.lifetime().end("the coordinator has declared it dead");
                 }
                 follow(new ClusterVersion(reply.getClusterVersion()));
+                if (reply.hasRules()) {
+                  rules.learn(reply.getRules());
+                }
                 answeredNanos = environment.nanos();
-                host.reports().settledBefore(sentNanos - timeouts.late().toNanos());
+                reports.settledBefore(sentNanos - timeouts.late().toNanos(), first, reply);
               });
       long asleepNanos = environment.nanos();
       Duration pause = untilAnchored.after(saturated(beat));
@@ -154,6 +165,7 @@ final class ServerHeartbeats {
       measured.add(
           ShardLoad.newBuilder()
               .setShardId(shard.id().value())
+              .setTableId(shard.table())
               .setRequestsPerSecond(
                   saturated(Math.ceilDiv(shard.takeRequestCount() * 1000, millis)))
               .setUnflushedBytes(shard.ledger().unrecordedBytes())

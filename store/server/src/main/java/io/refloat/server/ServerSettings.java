@@ -2,7 +2,7 @@ package io.refloat.server;
 
 import io.refloat.environment.Timeouts;
 import io.refloat.protocol.Address;
-import io.refloat.protocol.LingerPolicy;
+import io.refloat.protocol.Beat;
 import io.refloat.server.checkpoint.CheckpointPolicy;
 import io.refloat.server.maintenance.FlushThresholds;
 import io.refloat.shard.ShardSettings;
@@ -12,9 +12,10 @@ import java.util.List;
 /**
  * How a storage server is set up.
  *
- * @param gather the longest that small writes from many clients wait to share an append
+ * @param gather the period of the {@link Beat} on which patient writes are taken in
  * @param heapBytes the memory that the server may plan with; what is not for memory tables is
  *     shared out by the methods below, with room left for the garbage collector
+ * @param uncompactedFiles see {@link ShardSettings}
  */
 public record ServerSettings(
     ServerIdentity identity,
@@ -23,6 +24,7 @@ public record ServerSettings(
     long heapBytes,
     FlushThresholds flush,
     CheckpointPolicy ahead,
+    int uncompactedFiles,
     Timeouts timeouts) {
 
   /** What a shard takes beside its rows, above all while it waits to be opened. */
@@ -31,13 +33,19 @@ public record ServerSettings(
   /** Tables may be created with so many for each server, and the least heap allowed holds them. */
   private static final int SHARDS_THAT_ALWAYS_FIT = 10_000;
 
+  /** With more, a shard counts as far behind, and its compactions are not paced. */
+  private static final int MOST_UNCOMPACTED_FILES = 14;
+
   public ServerSettings {
     coordinators = List.copyOf(coordinators);
     require(!coordinators.isEmpty(), "a server needs the address of at least one coordinator");
 
     require(
-        !gather.isNegative() && gather.compareTo(LingerPolicy.LONGEST_BEAT) <= 0,
-        "writes gather for between 0 and " + LingerPolicy.LONGEST_BEAT.toMillis() + " ms");
+        !gather.isNegative() && gather.compareTo(Beat.LONGEST) <= 0,
+        "writes gather for between 0 and " + Beat.LONGEST.toMillis() + " ms");
+    require(
+        uncompactedFiles >= 0 && uncompactedFiles <= MOST_UNCOMPACTED_FILES,
+        "a shard may keep from 0 to " + MOST_UNCOMPACTED_FILES + " files uncompacted");
     require(
         flush.memoryLimit() <= heapBytes * 3 / 4,
         "memory tables may grow to %d MiB, which is over three quarters of the heap of %d MiB"
@@ -50,10 +58,11 @@ public record ServerSettings(
     return new ServerSettings(
         identity,
         coordinators,
-        LingerPolicy.LONGEST_GAP,
+        Beat.USUAL,
         heap,
         FlushThresholds.forHeap(heap),
         CheckpointPolicy.DEFAULT,
+        0,
         Timeouts.DEFAULT);
   }
 
@@ -66,7 +75,8 @@ public record ServerSettings(
   }
 
   public ServerSettings withGather(Duration gather) {
-    return new ServerSettings(identity, coordinators, gather, heapBytes, flush, ahead, timeouts);
+    return new ServerSettings(
+        identity, coordinators, gather, heapBytes, flush, ahead, uncompactedFiles, timeouts);
   }
 
   /** Also resets the flush thresholds to those that suit this heap. */
@@ -78,19 +88,28 @@ public record ServerSettings(
         heapBytes,
         FlushThresholds.forHeap(heapBytes),
         ahead,
+        uncompactedFiles,
         timeouts);
   }
 
   public ServerSettings withFlush(FlushThresholds flush) {
-    return new ServerSettings(identity, coordinators, gather, heapBytes, flush, ahead, timeouts);
+    return new ServerSettings(
+        identity, coordinators, gather, heapBytes, flush, ahead, uncompactedFiles, timeouts);
   }
 
   public ServerSettings withAhead(CheckpointPolicy ahead) {
-    return new ServerSettings(identity, coordinators, gather, heapBytes, flush, ahead, timeouts);
+    return new ServerSettings(
+        identity, coordinators, gather, heapBytes, flush, ahead, uncompactedFiles, timeouts);
+  }
+
+  public ServerSettings withUncompactedFiles(int uncompactedFiles) {
+    return new ServerSettings(
+        identity, coordinators, gather, heapBytes, flush, ahead, uncompactedFiles, timeouts);
   }
 
   public ServerSettings withTimeouts(Timeouts timeouts) {
-    return new ServerSettings(identity, coordinators, gather, heapBytes, flush, ahead, timeouts);
+    return new ServerSettings(
+        identity, coordinators, gather, heapBytes, flush, ahead, uncompactedFiles, timeouts);
   }
 
   /** Beyond these it refuses to open any, since to run out of memory would take them all away. */
@@ -136,7 +155,7 @@ public record ServerSettings(
   ShardSettings shardSettings() {
     ShardSettings usual = ShardSettings.DEFAULT;
     long ofOneShard = Math.min(usual.retryMemoryBytes(), retryMemoryBytes() / 4);
-    return new ShardSettings(usual.blockBytes(), ofOneShard, usual.pageWork());
+    return new ShardSettings(usual.blockBytes(), ofOneShard, usual.pageWork(), uncompactedFiles);
   }
 
   private long spareBytes() {

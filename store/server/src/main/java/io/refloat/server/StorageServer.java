@@ -5,6 +5,7 @@ import io.refloat.environment.Environment;
 import io.refloat.environment.SilenceFeed;
 import io.refloat.protocol.ActiveCoordinator;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.Beat;
 import io.refloat.protocol.ClientClockService;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.NodeVersions;
@@ -19,7 +20,10 @@ import io.refloat.server.lifecycle.WitnessCalls;
 import io.refloat.server.lifecycle.Witnesses;
 import io.refloat.server.rpc.DataService;
 import io.refloat.server.rpc.SlowRequestLog;
+import io.refloat.server.scheduling.Examinee;
 import io.refloat.server.scheduling.RequestScheduler;
+import io.refloat.server.tenants.AccessChecks;
+import io.refloat.server.tenants.KnownRules;
 import io.refloat.shard.budget.MemoryBudget;
 import io.refloat.shard.file.BlockCodec;
 import io.refloat.storage.SharedStorage;
@@ -45,7 +49,7 @@ public final class StorageServer implements AutoCloseable {
     ServerMetrics.register(process, incarnations);
     witnesses = process.witnesses();
     scheduler = process.scheduler();
-    var routes = new Routes();
+    var routes = new Routes().keep(new Beat(settings.gather(), environment));
     var time =
         new TimeChecks(process.clock(), witnesses, environment.machine(), settings.timeouts());
     var slowLog =
@@ -60,21 +64,25 @@ public final class StorageServer implements AutoCloseable {
             environment,
             process.counters(),
             slowLog,
-            process.network().version())
+            process.network())
         .addTo(routes, settings.arrivingBytes());
+    new Examinee(scheduler, environment).addTo(routes);
     new HostingService(incarnations, process).addTo(routes);
     routes.add(
         ClientClocksGrpc.getCompareMethod(),
         new ClientClockService(process.clock().anchored(), environment, settings.timeouts())
             ::compare);
-    new FileCopier(process.storage(), environment).addTo(routes);
+    new FileCopier(process.storage(), environment, scheduler::isBusy).addTo(routes);
+    process.access().addTo(routes);
     new StagedFileService(
             this::desk,
+            process.access(),
             process.clock(),
             time,
             process.storage(),
             process.coordinator(),
             process.budget(),
+            scheduler,
             environment)
         .addTo(routes, settings.arrivingBytes());
     NodeVersions.addTo(routes, process.network().version());
@@ -95,7 +103,9 @@ public final class StorageServer implements AutoCloseable {
     BlockCodec.load(); // not in the middle of a recovery
     var coordinator = ActiveCoordinator.forServer(settings.coordinators(), network, environment);
     var budget = new MemoryBudget(environment, settings.budgetBytes());
+    var rules = new KnownRules();
     var scheduler = new RequestScheduler(environment, budget, network.afterTurn(environment));
+    rules.follow(scheduler.limits()::adopt);
     var clock = new ServerClock(environment, settings.identity().machine(), settings.timeouts());
     var silence = new SilenceFeed();
     var calls =
@@ -119,6 +129,8 @@ public final class StorageServer implements AutoCloseable {
             clock,
             new Witnesses(clock, calls, environment, settings.timeouts()),
             silence,
+            rules,
+            new AccessChecks(rules, environment),
             new ServerCounters()));
   }
 

@@ -18,27 +18,18 @@ class BeatTest {
   private static final Duration BETWEEN_CALLS = Duration.ofMillis(4);
 
   @Test
-  void theSmallWritesOfSeveralBusyClientsShareAppends() {
+  void patientWritesShareOneAppendABeat() {
     Testbed.runWithShard(
         SEEDS,
         (bed, server, shard) -> {
-          Seen seen = new Callers(server, shard, 20, 100).keepCalling(1);
-
-          assertThat(seen.appends).isBetween(19L, 23L);
-          assertThat(seen.last.getNextAppendMicros()).isBetween(1, 30_000);
+          assertThat(new Callers(server, shard, true).countAppends()).isBetween(55L, 70L);
         });
   }
 
   @Test
-  void oneClientNeverWaitsHoweverBusyItIs() {
+  void callersThatAwaitTheirAnswersNeverWait() {
     Testbed.runWithShard(
-        SEEDS, (bed, server, shard) -> assertUnpaced(new Callers(server, shard, 1, 100_000)));
-  }
-
-  @Test
-  void aFewDozenCallersThatAwaitTheirAnswersNeverWait() {
-    Testbed.runWithShard(
-        SEEDS, (bed, server, shard) -> assertUnpaced(new Callers(server, shard, 30, 1)));
+        SEEDS, (bed, server, shard) -> assertUnpaced(new Callers(server, shard, false)));
   }
 
   @Test
@@ -47,7 +38,7 @@ class BeatTest {
         SEEDS,
         bed -> {
           TestServer server = bed.server("a", settings -> settings.withGather(Duration.ZERO));
-          assertUnpaced(new Callers(server, bed.newShardOn(server), 20, 100));
+          assertUnpaced(new Callers(server, bed.newShardOn(server), true));
         });
   }
 
@@ -58,69 +49,56 @@ class BeatTest {
         bed -> {
           TestServer server = bed.server("a", it -> it.withGather(Duration.ofMillis(60)));
 
-          assertThat(new Callers(server, bed.newShardOn(server), 20, 200).keepCalling(1).appends)
+          assertThat(new Callers(server, bed.newShardOn(server), true).countAppends())
               .isBetween(9L, 13L);
         });
   }
 
   @Test
-  void aLargeCallDoesNotWaitForTheBeat() {
-    Testbed.runWithShard(
-        1,
-        (bed, server, shard) ->
-            assertThat(new Callers(server, shard, 20, 100).keepCalling(128).appends)
-                .isGreaterThan(CALLS / 2));
-  }
-
-  @Test
-  void theBeatEndsWhenTheCrowdHasGone() {
-    Testbed.runWithShard(
+  void onlyAPatientWriteThatFollowsAnotherWaits() {
+    Testbed.run(
         SEEDS,
-        (bed, server, shard) -> {
-          var callers = new Callers(server, shard, 20, 100);
-          callers.keepCalling(1);
-          bed.sleep(Duration.ofMillis(200));
+        bed -> {
+          TestServer server = bed.server("a", it -> it.withGather(Duration.ofMillis(60)));
+          ShardRecord shard = bed.newShardOn(server);
+          var patient = new Callers(server, shard, true);
+          // The second is answered just after a beat.
+          patient.call(0).join();
+          patient.call(1).join();
 
-          assertThat(callers.call(0, 1).join().getNextAppendMicros()).isZero();
+          CompletableFuture<WriteReply> waiting = patient.call(2);
+          bed.sleep(BETWEEN_CALLS);
+          new Callers(server, shard, false).call(3).join();
+          assertThat(waiting).isNotDone();
+
+          bed.sleep(Duration.ofMillis(200));
+          CompletableFuture<WriteReply> afterALull = patient.call(4);
+          bed.sleep(BETWEEN_CALLS.multipliedBy(2));
+          assertThat(afterALull).isDone();
         });
   }
 
   private static void assertUnpaced(Callers callers) throws InterruptedException {
-    Seen seen = callers.keepCalling(1);
-
-    assertThat(seen.appends).isGreaterThan(CALLS / 2);
-    assertThat(seen.last.getNextAppendMicros()).isZero();
+    assertThat(callers.countAppends()).isGreaterThan(CALLS * 9 / 10);
   }
 
-  private record Seen(long appends, WriteReply last) {}
-
-  private record Callers(TestServer server, ShardRecord shard, int count, int outstandingEach) {
-    /** Counts only once the server has had time to see who is calling. */
-    Seen keepCalling(int changesEach) throws InterruptedException {
-      makeCalls(1);
+  private record Callers(TestServer server, ShardRecord shard, boolean arePatient) {
+    long countAppends() throws InterruptedException {
       long before = server.inspect().getAppends();
-      WriteReply last = makeCalls(changesEach);
-      return new Seen(server.inspect().getAppends() - before, last);
-    }
-
-    private WriteReply makeCalls(int changesEach) throws InterruptedException {
       var replies = new ArrayList<CompletableFuture<WriteReply>>();
       for (int i = 0; i < CALLS; i++) {
-        replies.add(call(i % count, changesEach));
+        replies.add(call(i));
         server.bed().sleep(BETWEEN_CALLS);
       }
       assertThat(replies)
           .flatMap(reply -> reply.join().getOutcomesList())
           .containsOnly(Outcome.getDefaultInstance());
-      return replies.getLast().join();
+      return server.inspect().getAppends() - before;
     }
 
-    CompletableFuture<WriteReply> call(int client, int changes) {
-      var request =
-          WriteRequest.newBuilder().setClientId(client + 1).setOutstanding(outstandingEach);
-      for (int i = 0; i < changes; i++) {
-        request.addChanges(server.bed().changes.put(shard, "row-" + i, "value"));
-      }
+    CompletableFuture<WriteReply> call(int client) {
+      var request = WriteRequest.newBuilder().setClientId(client + 1).setPatient(arePatient);
+      request.addChanges(server.bed().changes.put(shard, "row-" + client, "value"));
       return server.send(DataGrpc.getWriteMethod(), request.build());
     }
   }

@@ -76,6 +76,28 @@ class CommandTest {
   }
 
   @Test
+  void aScoutThatComesLateInASlowOpenIsHeldToo() {
+    Testbed.runWithShard(
+        (bed, server, shard) -> {
+          server.put(shard, "r", "1");
+          server.obey(shard.close());
+          var gate = new Testbed.Gate(Call.READ_FILE, "");
+          server.storage().inject(gate);
+          server.begin(bed.assign(shard, server).open());
+          bed.sleep(Duration.ofMillis(1_200));
+          var request = ReadRequest.newBuilder().setAcceptsParts(true);
+          request.addGetsBuilder().setShardId(shard.id).setRow(ByteString.copyFromUtf8("r"));
+
+          var reply = server.send(DataGrpc.getReadMethod(), request.build());
+          bed.sleep(Duration.ofMillis(5));
+          assertThat(gate.isHolding()).isTrue();
+          gate.open();
+
+          assertThat(reply.join().getResults(0).getRow().getCellsCount()).isOne();
+        });
+  }
+
+  @Test
   void aServerRefusesMoreShardsThanItsHeapHoldsUntilOneHasLeft() {
     Testbed.run(
         bed -> {

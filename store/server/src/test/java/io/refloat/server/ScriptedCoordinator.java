@@ -20,6 +20,7 @@ import io.refloat.protocol.control.RecordFilesReply;
 import io.refloat.protocol.control.RecordFilesRequest;
 import io.refloat.protocol.control.RecordManifestReply;
 import io.refloat.protocol.control.RecordManifestRequest;
+import io.refloat.protocol.tenants.TenantRules;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -38,6 +39,7 @@ final class ScriptedCoordinator {
   final List<HeartbeatRequest> heartbeats = new ArrayList<>();
   final Set<Long> dismissed = new HashSet<>();
   final Map<Long, RecordManifestRequest> manifests = new HashMap<>();
+  TenantRules rules = TenantRules.getDefaultInstance();
   boolean recordsFiles = true;
   boolean rejectsReports;
   int largestReport;
@@ -73,7 +75,11 @@ final class ScriptedCoordinator {
     if (!joins.contains(request)) {
       joins.add(request);
     }
-    return JoinReply.newBuilder().setIncarnation(joins.indexOf(request) + 1).build();
+    var reply = JoinReply.newBuilder().setIncarnation(joins.indexOf(request) + 1);
+    if (rules.hasStamp()) {
+      reply.getRulesBuilder().setRules(rules);
+    }
+    return reply.build();
   }
 
   private synchronized HeartbeatReply heard(HeartbeatRequest beat) {

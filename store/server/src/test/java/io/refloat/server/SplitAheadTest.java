@@ -20,8 +20,9 @@ import io.refloat.storage.memory.Faults;
 import io.refloat.storage.memory.Faults.Call;
 import io.refloat.storage.memory.Faults.Fate;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -46,6 +47,33 @@ class SplitAheadTest {
           assertThat(runsOf(bed, server, busy).getFirst().path()).isNotEqualTo(first.path());
           assertThat(reportOf(bed, server).getEarlierFilesList()).hasSize(1);
           assertThat(server.inspect().getUnflushedEdits()).isEqualTo(2);
+        });
+  }
+
+  @Test
+  void runsThatReadsHaveMergedAreStoredAgainOnlyWithTheNextEdit() {
+    run(
+        (bed, server, shard) -> {
+          for (int run = 0; run < 4; run++) {
+            var value = new byte[3_000];
+            new Random(run).nextBytes(value);
+            server.put(shard, "row" + run, Base64.getEncoder().encodeToString(value));
+            awaitNoTail(bed, server);
+          }
+          long manifest = reportOf(bed, server).getManifest().getFile();
+
+          for (int scan = 0; scan < 100; scan++) {
+            assertThat(server.rowsOf(shard)).hasSize(4);
+          }
+          bed.sleep(MANY_ROUNDS);
+          assertThat(reportOf(bed, server).getManifest().getFile()).isEqualTo(manifest);
+          assertThat(runsOf(bed, server, shard)).hasSize(4);
+
+          server.put(shard, "row4", "v");
+          awaitNoTail(bed, server);
+          assertThat(runsOf(bed, server, shard))
+              .extracting(it -> it.outline().through())
+              .containsExactly(4L, 5L);
         });
   }
 
@@ -242,40 +270,6 @@ class SplitAheadTest {
         });
   }
 
-  @Test
-  void anHeirFetchesWhatWasHotBeforeItIsAskedForIt() {
-    Testbed.run(
-        3,
-        bed -> {
-          TestServer server = bed.server("a", settings -> settings.withAhead(EAGER));
-          ShardRecord shard = bed.newShardOn(server);
-          List<String> rows = IntStream.range(100, 160).mapToObj(i -> "r" + i).toList();
-          for (String row : rows) {
-            server.put(shard, row, "v".repeat(17_000));
-            if (row.equals("r139")) {
-              server.obey(shard.flush(1)); // so that some are in a file, and some in runs
-            }
-          }
-          bed.sleep(MANY_ROUNDS);
-          List<String> hot = List.of("r103", "r121", "r122", "r150");
-          hot.forEach(row -> server.read(shard, row));
-          bed.sleep(MANY_ROUNDS.multipliedBy(2));
-          server.put(shard, "later", "v");
-          awaitNoTail(bed, server);
-
-          TestServer heir = bed.server("b");
-          DeadLog dead = lose(bed, server);
-          heir.command(heir.request(bed.assign(shard, heir).open()).addDeadLogs(dead));
-          bed.sleep(Duration.ofSeconds(1));
-          AtomicInteger fetches = ReadBacklogTest.slowFetchesOf(heir, Duration.ofMillis(1));
-
-          assertThat(hot).allMatch(row -> heir.read(shard, row).getRow().getCellsCount() == 1);
-          assertThat(fetches).hasValue(0);
-          heir.read(shard, "r112");
-          assertThat(fetches).hasValue(1);
-        });
-  }
-
   private static void run(Testbed.ShardScript script) {
     Testbed.run(
         bed -> {
@@ -285,7 +279,7 @@ class SplitAheadTest {
   }
 
   /** Kills a server, and leaves out of its log what its manifest covers. */
-  private static DeadLog lose(Testbed bed, TestServer server) {
+  static DeadLog lose(Testbed bed, TestServer server) {
     server.node().kill();
     var manifest = reportOf(bed, server).getManifest();
     DeadLog whole = bed.bequeath(server.incarnation());
@@ -299,7 +293,7 @@ class SplitAheadTest {
     return log.build();
   }
 
-  private static void awaitNoTail(Testbed bed, TestServer server) throws InterruptedException {
+  static void awaitNoTail(Testbed bed, TestServer server) throws InterruptedException {
     bed.await("the log is split", () -> server.inspect().getUnsplitBytes() == 0);
   }
 
@@ -312,7 +306,7 @@ class SplitAheadTest {
     return new CheckpointReader(bed.storage, server.incarnation(), place);
   }
 
-  private static RecordManifestRequest reportOf(Testbed bed, TestServer server) {
+  static RecordManifestRequest reportOf(Testbed bed, TestServer server) {
     return requireNonNull(bed.coordinator.manifests.get(server.incarnation()));
   }
 }

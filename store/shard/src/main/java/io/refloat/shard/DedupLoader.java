@@ -48,8 +48,8 @@ final class DedupLoader implements AutoCloseable {
   void restore(List<SortedFile> files) {
     // No checkpoint knows of the timestamps that were picked for a bulk load.
     files.forEach(file -> history.notePicked(file.pickedTimestamp()));
-    List<SortedFile> withHistory = files.stream().filter(it -> it.ref().loadEpoch() == 0).toList();
-    for (SortedFile file : WriteHistory.withLatestCheckpoints(withHistory)) {
+
+    for (SortedFile file : WriteHistory.withLatestCheckpoints(files)) {
       long stored = file.checkpointBytes();
       long unpacked = HEAP_PER_STORED_BYTE * stored;
       reserve(unpacked, stored + Math.min(unpacked, LARGEST_CHECKPOINT_BYTES));

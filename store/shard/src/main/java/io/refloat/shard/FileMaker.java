@@ -259,6 +259,10 @@ final class FileMaker {
     return context.environment();
   }
 
+  ShardSettings settings() {
+    return context.settings();
+  }
+
   int blockBytes() {
     return context.settings().blockBytes();
   }

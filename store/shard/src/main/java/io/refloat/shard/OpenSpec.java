@@ -1,12 +1,15 @@
 package io.refloat.shard;
 
+import io.refloat.shard.file.FileOutline;
 import io.refloat.shard.file.SortedFile;
 import io.refloat.shard.model.Epoch;
 import io.refloat.shard.model.FileRef;
 import io.refloat.shard.model.KeyRange;
 import io.refloat.shard.model.ReplaySource;
 import io.refloat.shard.run.WalBackedFiles;
+import io.refloat.storage.StoragePath;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -22,6 +25,7 @@ import java.util.Optional;
  * @param cleared further files, whose rows have been deleted. Only their write histories count, and
  *     the first flush takes those over
  * @param inPlaceOfSpills set if storage is too full for spills. Those edits then stay in the log
+ * @param outlines of any of the files, which then need no read
  */
 public record OpenSpec(
     Epoch epoch,
@@ -32,7 +36,8 @@ public record OpenSpec(
     long filesLostThroughEpoch,
     List<FileRef> givenUp,
     List<FileRef> cleared,
-    Optional<WalBackedFiles> inPlaceOfSpills) {
+    Optional<WalBackedFiles> inPlaceOfSpills,
+    Map<StoragePath, FileOutline> outlines) {
   /** Of a shard that has lost nothing. */
   public OpenSpec(
       Epoch epoch,
@@ -49,7 +54,22 @@ public record OpenSpec(
         0,
         List.of(),
         List.of(),
-        Optional.empty());
+        Optional.empty(),
+        Map.of());
+  }
+
+  OpenSpec at(Epoch granted) {
+    return new OpenSpec(
+        granted,
+        range,
+        files,
+        inheritances,
+        replayMemoryBytes,
+        filesLostThroughEpoch,
+        givenUp,
+        cleared,
+        inPlaceOfSpills,
+        outlines);
   }
 
   /**

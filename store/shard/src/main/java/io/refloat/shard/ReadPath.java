@@ -10,13 +10,13 @@ import io.refloat.shard.cells.StoredCell;
 import io.refloat.shard.compaction.WastedReads;
 import io.refloat.shard.file.BlockBatch;
 import io.refloat.shard.file.FileSample;
-import io.refloat.shard.file.HotBlocks;
 import io.refloat.shard.file.ReadScope;
 import io.refloat.shard.file.SortedFile;
 import io.refloat.shard.model.ResultCell;
 import io.refloat.shard.model.ResultRow;
 import io.refloat.shard.read.ReadPlan;
 import io.refloat.shard.read.Reads;
+import io.refloat.shard.run.RunSeeks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
@@ -40,6 +40,7 @@ final class ReadPath {
   private final PinnedMemtables heldTables;
   private final BooleanSupplier abandoned;
   private final WastedReads waste = new WastedReads();
+  private final RunSeeks runSeeks = new RunSeeks();
   private final AtomicReference<ReadView> sources;
 
   ReadPath(ShardContext context, ReadView initial, BooleanSupplier abandoned) {
@@ -56,6 +57,10 @@ final class ReadPath {
 
   WastedReads waste() {
     return waste;
+  }
+
+  RunSeeks runSeeks() {
+    return runSeeks;
   }
 
   ReadView current() {
@@ -130,6 +135,9 @@ final class ReadPath {
     if (scope.mayWait()) {
       fetchSideBySide(start, scope);
     }
+    if (current().unflushed().runs().size() > 1) {
+      runSeeks.noteRead(start.scanned() != null);
+    }
     Predicate<SortedFile> needed = file -> start.mayNeed(file, scope);
     return scope.beginAgainForMemory(
         () -> {
@@ -185,15 +193,6 @@ final class ReadPath {
     Stored held = holdOnly(ReadView::files);
     try {
       return sample.apply(held.files());
-    } finally {
-      held.readers().leave();
-    }
-  }
-
-  void prefetch(HotBlocks.Batch batch, ReadScope scope) {
-    Stored held = holdOnly(ReadView::stored);
-    try {
-      batch.fetch(held.files(), scope);
     } finally {
       held.readers().leave();
     }

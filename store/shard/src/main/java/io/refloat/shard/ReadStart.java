@@ -17,10 +17,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param scanned null for a read of one row
  * @param demand takes in at least all that the read will need
+ * @param rowHash for the filters, in a read of one row
  */
-record ReadStart(StoredCell key, @Nullable KeyRange scanned, CellDemand demand) {
+record ReadStart(StoredCell key, @Nullable KeyRange scanned, CellDemand demand, long rowHash) {
   static ReadStart ofRow(byte[] row) {
-    return new ReadStart(StoredCell.beforeRow(row), null, CellDemand.ALL);
+    StoredCell key = StoredCell.beforeRow(row);
+    return new ReadStart(key, null, CellDemand.ALL, SortedFile.hashOfRow(key));
   }
 
   static ReadStart ofScan(ScanSpec scan, Schema schema) {
@@ -30,12 +32,13 @@ record ReadStart(StoredCell key, @Nullable KeyRange scanned, CellDemand demand) 
     return new ReadStart(
         scan.reversed() ? StoredCell.atEndOf(range) : StoredCell.beforeRow(range.start()),
         range,
-        new CellDemand(CellDemand.ALL.families(), from));
+        new CellDemand(CellDemand.ALL.families(), from),
+        0);
   }
 
   /** May have to read the file's filter. */
   boolean mayNeed(SortedFile file, ReadScope scope) {
-    return scanned == null ? file.mayHave(key, scope) : isScanned(file, scanned);
+    return scanned == null ? file.mayHave(key, rowHash, scope) : isScanned(file, scanned);
   }
 
   /** Touches no storage. */

@@ -33,8 +33,10 @@ final class RunMaker {
   private final Lock sealing = new ReentrantLock();
   private final Lock merging = new ReentrantLock();
 
-  /** Only a new run can make a merge due, and {@link #needsMerge} is asked far more often. */
-  private final AtomicBoolean hasNewRuns = new AtomicBoolean();
+  /**
+   * Only new runs or reads can make a merge due, and {@link #needsMerge} is asked far more often.
+   */
+  private final AtomicBoolean hasNews = new AtomicBoolean();
 
   RunMaker(ShardContext context, OpenSpec opening, ReadPath contents, FileMaker files) {
     this.context = context;
@@ -69,15 +71,16 @@ final class RunMaker {
     List<CellCursor> cursors = List.of(frozen.table().cursor(Long.MAX_VALUE));
     SortedRun run = make(frozen.after(), frozen.through(), 1, _ -> cursors, history, cancelled);
     contents.replace(sources -> sources.withUnflushed(all -> all.withSealed(frozen, run)));
-    hasNewRuns.set(true);
+    contents.runSeeks().noteSealed(run, contents.current().unflushed().runs());
+    hasNews.set(true);
   }
 
   boolean needsMerge() {
-    if (!hasNewRuns.getAndSet(false)
-        || plan(contents.current().unflushed().untakenRuns()) == null) {
+    boolean mayBeDue = hasNews.getAndSet(false) || contents.runSeeks().haveGrown();
+    if (!mayBeDue || plan(contents.current().unflushed().untakenRuns()) == null) {
       return false;
     }
-    hasNewRuns.set(true);
+    hasNews.set(true);
     return true;
   }
 
@@ -106,7 +109,8 @@ final class RunMaker {
   }
 
   private Tiering.@Nullable Merge plan(List<SortedRun> runs) {
-    return tiering.plan(runs.stream().map(SortedRun::weight).toList());
+    Tiering.Merge forTheirNumber = tiering.plan(runs.stream().map(SortedRun::weight).toList());
+    return forTheirNumber != null ? forTheirNumber : contents.runSeeks().plan(runs);
   }
 
   private SortedRun make(

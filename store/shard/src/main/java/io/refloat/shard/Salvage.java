@@ -81,7 +81,7 @@ record Salvage(SharedStorage storage, ShardHost host, FileMaker files, BooleanSu
                   .checkpoints(asOf -> asOf.epoch() == epoch && asOf.counter() > flushed)
                   .forEachRemaining(dedup::absorb);
               List<CellCursor> cursors = sound.cursors();
-              if (!cursors.isEmpty()) {
+              if (!cursors.isEmpty() && !inheritance.cleared()) {
                 written.add(
                     files.write(
                         _ -> cursors, CompactionScope.SCATTERED, Spills.NO_CHECKPOINT, cancelled));

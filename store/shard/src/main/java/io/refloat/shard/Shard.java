@@ -6,9 +6,9 @@ import io.refloat.shard.budget.MemoryBudget.Use;
 import io.refloat.shard.budget.MemoryMeter;
 import io.refloat.shard.expiry.Expiry;
 import io.refloat.shard.file.FileSample;
-import io.refloat.shard.file.HotBlocks;
 import io.refloat.shard.file.ReadScope;
 import io.refloat.shard.file.SortedFile;
+import io.refloat.shard.memtable.LiveMemtable;
 import io.refloat.shard.model.Change;
 import io.refloat.shard.model.Epoch;
 import io.refloat.shard.model.FileRef;
@@ -22,7 +22,6 @@ import io.refloat.shard.model.ScanSpec;
 import io.refloat.shard.model.Selection;
 import io.refloat.shard.read.ReadPlan;
 import io.refloat.shard.read.Reads;
-import io.refloat.shard.run.SortedRun;
 import io.refloat.storage.Locator;
 import io.refloat.storage.StoragePath;
 import java.util.ArrayList;
@@ -36,6 +35,7 @@ import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -62,23 +62,35 @@ public final class Shard {
   private final RunMaker runs;
   private final ShardMaintenance upkeep;
 
-  private Shard(ShardContext context, OpenSpec opening, ShardHost host, BooleanSupplier cancelled) {
+  private Shard(
+      ShardContext context,
+      OpenSpec planned,
+      Supplier<ShardGrant> grant,
+      BooleanSupplier cancelled) {
     this.context = context;
-    this.host = host;
-    this.epoch = opening.epoch();
-    this.range = opening.range();
+    this.range = planned.range();
     WriteHistory history = context.newHistory();
-    var schema = new ShardSchema(host);
-    var files = new FileMaker(context, host, schema, range);
-    var salvage = new Salvage(context.storage(), host, files, cancelled);
+    var granted = new GrantedParts(context, range, grant, cancelled);
     var salvaged = new ArrayList<SortedFile>();
-    opening.givenUp().forEach(ref -> salvaged.addAll(salvage.ofSortedFile(ref)));
-    ReadView sources = new ShardLoader(context, opening, history).load(salvage, salvaged);
+    planned.givenUp().forEach(ref -> salvaged.addAll(granted.salvage().ofSortedFile(ref)));
+    ShardLoader.Past past =
+        new ShardLoader(context, planned, history).load(granted::salvage, salvaged, cancelled);
+
+    host = granted.salvage().host();
+    epoch = granted.epoch();
+    OpenSpec opening = planned.at(epoch);
+    var sources =
+        new ReadView(
+            new LiveMemtable(epoch),
+            ImmutableMemtables.NONE,
+            past.edits(),
+            past.files(),
+            new ReaderCount());
     contents = new ReadPath(context, sources, inFlight::isAbandoned);
-    writes = new WritePath(context, host, schema, opening, contents, inFlight, history);
+    writes = new WritePath(context, host, granted.schema(), opening, contents, inFlight, history);
     horizons = writes.horizons();
     barrier = new ReadBarrier(writes, inFlight);
-    FileMaker rewrites = files.knowing(writes.deletes());
+    FileMaker rewrites = granted.salvage().files().knowing(writes.deletes());
     runs = new RunMaker(context, opening, contents, rewrites);
     upkeep = new ShardMaintenance(host, contents, writes, rewrites, opening);
     upkeep.replaced(opening.givenUp(), salvaged);
@@ -92,7 +104,20 @@ public final class Shard {
    */
   public static Shard open(
       ShardContext context, OpenSpec opening, ShardHost host, BooleanSupplier cancelled) {
-    return new Shard(context, opening, host, cancelled);
+    return open(context, opening, () -> new ShardGrant(opening.epoch(), host), cancelled);
+  }
+
+  /**
+   * The same for a shard that may have no epoch yet. It asks for the {@code grant} once, when it
+   * has read its past or must write, and that may block or throw. Unless storage is full, the epoch
+   * of {@code planned} is not used.
+   */
+  public static Shard open(
+      ShardContext context,
+      OpenSpec planned,
+      Supplier<ShardGrant> grant,
+      BooleanSupplier cancelled) {
+    return new Shard(context, planned, grant, cancelled);
   }
 
   /**
@@ -215,19 +240,19 @@ public final class Shard {
 
   /** For the cells of a bulk load that have none. */
   public LoadTimestamp timestampForLoad(long load) {
-    return writes.timestampForLoad(load);
+    return writes.loads().timestampFor(load);
   }
 
   /** That of one row, which is above every one that had been picked for it. May read the row. */
   public long timestampForLoad(LoadTimestamp picked, byte[] row) {
     return picked.dependsOnRow()
-        ? unhurried(scope -> writes.timestampForLoad(picked, row, scope))
+        ? unhurried(scope -> writes.loads().timestampFor(picked, row, scope))
         : picked.micros();
   }
 
   /** True once later owners too will keep clear of the timestamps that loads have got so far. */
   public CompletableFuture<Boolean> confirmLoadTimestamps() {
-    return writes.confirmLoadTimestamps();
+    return writes.loads().confirm();
   }
 
   /** True once the edits so far are durable, or false if the shard is abandoned first. */
@@ -259,18 +284,8 @@ public final class Shard {
     return Prefetcher.of(context.environment(), items, one).all();
   }
 
-  /** Its part of {@code hot}, for whoever opens it next. Touches no storage. */
-  public byte[] listOf(HotBlocks hot) {
-    ReadView sources = contents.current();
-    List<SortedFile> ownRuns = sources.unflushed().runs().stream().map(SortedRun::cells).toList();
-    return hot.encodeFor(ReadView.plus(sources.stored(), ownRuns));
-  }
-
-  /** Brings blocks that were hot under an earlier owner into the cache. Blocks. */
-  public void prefetch(HotBlocks.Batch batch) {
-    try (var meter = MemoryMeter.unlimited(context.budget(), Use.READ)) {
-      contents.prefetch(batch, ReadScope.waiting(meter));
-    }
+  public ShardFiles files() {
+    return new ShardFiles(contents.current().files());
   }
 
   private <T> T unhurried(Function<ReadScope, T> request) {
@@ -399,6 +414,12 @@ public final class Shard {
   /** The same for all the files that it has now, even a single one, which sheds its dead cells. */
   public void compactAll(BooleanSupplier cancelled, LongConsumer pace) throws InterruptedException {
     upkeep.compactAll(() -> inFlight.isAbandoned() || cancelled.getAsBoolean(), pace);
+  }
+
+  /** The same, but leaving the files that will expire whole. The next sweep is a period away. */
+  public void sweep(long periodMicros, BooleanSupplier cancelled, LongConsumer pace)
+      throws InterruptedException {
+    upkeep.sweep(periodMicros, () -> inFlight.isAbandoned() || cancelled.getAsBoolean(), pace);
   }
 
   /** Forgets the oldest outcomes, until the rest take at most {@code bytes}. */

@@ -2,8 +2,8 @@ package io.refloat.shard;
 
 import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.compaction.CompactionScope;
+import io.refloat.shard.file.FileOutline;
 import io.refloat.shard.file.SortedFile;
-import io.refloat.shard.memtable.LiveMemtable;
 import io.refloat.shard.model.CheckpointedRun;
 import io.refloat.shard.model.CorruptDataException;
 import io.refloat.shard.model.FileRef;
@@ -15,6 +15,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Gathers a shard's past: opens its files and inherited runs, and replays what is in neither. */
 final class ShardLoader {
@@ -33,27 +35,33 @@ final class ShardLoader {
             .toList();
   }
 
-  /** Fills the history, and returns the shard's sources, with {@code salvaged} among its files. */
-  ReadView load(Salvage salvage, List<SortedFile> salvaged) {
+  /** What a shard has from before its epoch. */
+  record Past(List<SortedFile> files, RecoveredEdits edits) {}
+
+  /**
+   * Fills the history, and returns the shard's sources, with {@code salvaged} among its files.
+   *
+   * @param salvage is asked for, by this thread, only if something must be written
+   */
+  Past load(Supplier<Salvage> salvage, List<SortedFile> salvaged, BooleanSupplier cancelled) {
     try (var dedup = new DedupLoader(context, history)) {
-      return load(dedup, salvage, salvaged);
-    } catch (CorruptDataException e) {
-      ReadView.plus(opening.files(), opening.cleared())
-          .forEach(file -> context.cache().forgetEndOf(file.path()));
-      throw e;
+      return load(dedup, salvage, salvaged, cancelled);
     }
   }
 
-  private ReadView load(DedupLoader dedup, Salvage salvage, List<SortedFile> salvaged) {
-    FileMaker files = salvage.files();
-    BooleanSupplier cancelled = salvage.cancelled();
-    List<SortedFile> recorded =
-        ReadView.plus(
-            Prefetcher.of(context.environment(), opening.files(), this::open).all(), salvaged);
+  private Past load(
+      DedupLoader dedup,
+      Supplier<Salvage> salvage,
+      List<SortedFile> salvaged,
+      BooleanSupplier cancelled) {
+    Supplier<FileMaker> files = () -> salvage.get().files();
+    List<SortedFile> recorded = ReadView.plus(openFiles(), salvaged);
     dedup.restore(ReadView.plus(recorded, opening.cleared().stream().map(this::open).toList()));
     List<SortedFile> runs = openRuns(dedup);
     var ofLostRuns = new ArrayList<SortedFile>();
-    inheritances.forEach(it -> ofLostRuns.addAll(salvage.ofRuns(it, rangeOf(it), dedup)));
+    inheritances.stream()
+        .filter(it -> !it.lostRuns().remains().isEmpty())
+        .forEach(it -> ofLostRuns.addAll(salvage.get().ofRuns(it, rangeOf(it), dedup)));
     long memoryBytes =
         opening.replayMemoryBytes() - runs.stream().mapToLong(SortedFile::heapBytes).sum();
     dedup.reserveBuffers(
@@ -65,7 +73,7 @@ final class ShardLoader {
             .map(
                 rebuilt ->
                     new WalBackedEdits(
-                        rebuilt, opening, files.filtersAsOfNow(CompactionScope.SCATTERED)))
+                        rebuilt, opening, files.get().filtersAsOfNow(CompactionScope.SCATTERED)))
             .orElse(null);
     var replay = new WalReplay(dedup, spills, left, runs, ofLostRuns, memoryBytes, cancelled);
     Sequence filed =
@@ -73,13 +81,27 @@ final class ShardLoader {
     for (ReplaySource inheritance : inheritances) {
       replayTail(inheritance, replay, filed);
     }
-    var live = new LiveMemtable(opening.epoch());
-    return new ReadView(
-        live, ImmutableMemtables.NONE, replay.finish(), recorded, new ReaderCount());
+    return new Past(recorded, replay.finish());
+  }
+
+  /** Only reads are worth threads. */
+  private List<SortedFile> openFiles() {
+    List<FileRef> all = opening.files();
+    return all.stream().allMatch(it -> outlineOf(it) != null)
+        ? all.stream().map(this::open).toList()
+        : Prefetcher.of(context.environment(), all, this::open).all();
   }
 
   private SortedFile open(FileRef ref) {
-    return SortedFile.open(context.storage(), context.cache(), ref);
+    FileOutline outline = outlineOf(ref);
+    return outline == null
+        ? SortedFile.open(context.storage(), context.cache(), ref)
+        : SortedFile.open(context.storage(), context.cache(), ref, outline);
+  }
+
+  private @Nullable FileOutline outlineOf(FileRef ref) {
+    FileOutline outline = opening.outlines().get(ref.path());
+    return outline != null && outline.describes(ref) ? outline : null;
   }
 
   /** The runs keep their indexes at hand, for as long as those fit in half of the memory. */
@@ -91,6 +113,9 @@ final class ShardLoader {
       for (CheckpointedRun run : unflushedRuns(inheritance)) {
         SortedFile.Opened opened = format.open(run);
         dedup.absorb(opened.checkpoint());
+        if (inheritance.cleared()) {
+          continue;
+        }
         if (opened.file().heapBytes() > room) {
           opened.file().holdNothing();
         }
@@ -128,6 +153,9 @@ final class ShardLoader {
         ReplayFilter.requireFiled(inheritance.epoch(), inheritance.flushedThrough(), filed);
       }
       var strand = new ReplayFilter(inheritance, rangeOf(inheritance), runs);
+      if (!runs.isEmpty() || !inheritance.lostRuns().remains().isEmpty()) {
+        replay.noteEarlierEdits();
+      }
       replay.takeAll(strand, inheritance.tail(), inheritance.tailAgain());
     } catch (CorruptDataException e) {
       throw new CorruptDataException("the log of " + inheritance.epoch(), e);

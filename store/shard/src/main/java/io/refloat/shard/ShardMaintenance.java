@@ -10,6 +10,7 @@ import io.refloat.shard.compaction.Garbage;
 import io.refloat.shard.compaction.GarbageSurvey;
 import io.refloat.shard.compaction.SequenceFolder;
 import io.refloat.shard.compaction.SurveyPolicy;
+import io.refloat.shard.compaction.Sweep;
 import io.refloat.shard.file.SortedFile;
 import io.refloat.shard.file.WriteHistorySnapshot;
 import io.refloat.shard.model.FileRef;
@@ -77,7 +78,7 @@ final class ShardMaintenance {
     this.contents = contents;
     this.writes = writes;
     this.files = files;
-    this.policy = new CompactionPolicy(files.blockBytes());
+    this.policy = new CompactionPolicy(files.blockBytes(), files.settings().uncompactedFiles());
     surveys = new SurveyPolicy(files.environment(), files.blockBytes());
     range = opening.range();
     fewestFiles = new AtomicInteger(opening.files().size());
@@ -268,6 +269,31 @@ final class ShardMaintenance {
       compactWhatFits(plan, true, cancelled, pace);
     } else {
       compactAll(cancelled, pace);
+    }
+  }
+
+  void sweep(long periodMicros, BooleanSupplier cancelled, LongConsumer pace)
+      throws InterruptedException {
+    if (isOutOfOrder()) {
+      flush(cancelled);
+    }
+    compacting.lockInterruptibly();
+    try {
+      List<SortedFile> all = contents.current().files();
+      CompactionPlan plan = new Sweep(files.garbage(), periodMicros).plan(all);
+      if (plan == null) {
+        return;
+      }
+      boolean isWhole =
+          plan.reach() == CompactionScope.FROM_THE_START
+              || plan.inputs().stream().allMatch(files.garbage()::isAllDead);
+      if (isWhole && plan.inputs().size() < all.size()) {
+        compactForGarbage(plan, cancelled, pace);
+      } else {
+        compactAll(cancelled, pace);
+      }
+    } finally {
+      compacting.unlock();
     }
   }
 

@@ -27,13 +27,13 @@ final class Spills {
   private record Spill(long heapBytes, CompletableFuture<SortedFile> file) {}
 
   private final Environment environment;
-  private final FileMaker files;
+  private final Supplier<FileMaker> files;
   private final BooleanSupplier cancelled;
   private final Queue<Spill> underWay = new ArrayDeque<>();
   private final List<SortedFile> written = new ArrayList<>();
   private long heldBytes;
 
-  Spills(Environment environment, FileMaker files, BooleanSupplier cancelled) {
+  Spills(Environment environment, Supplier<FileMaker> files, BooleanSupplier cancelled) {
     this.environment = environment;
     this.files = files;
     this.cancelled = cancelled;
@@ -44,15 +44,16 @@ final class Spills {
     if (underWay.size() == MOST_AT_ONCE) {
       awaitOldest();
     }
+    FileMaker maker = files.get();
     CompletableFuture<SortedFile> file =
         CompletableFuture.supplyAsync(
-            () -> write(table.get()), work -> environment.startDedicated("spill", work));
+            () -> write(table.get(), maker), work -> environment.startDedicated("spill", work));
     underWay.add(new Spill(heapBytes, file));
     heldBytes += heapBytes;
   }
 
-  private SortedFile write(Memtable table) {
-    return files.write(
+  private SortedFile write(Memtable table, FileMaker maker) {
+    return maker.write(
         _ -> List.of(table.cursor(Long.MAX_VALUE)),
         CompactionScope.SCATTERED,
         NO_CHECKPOINT,

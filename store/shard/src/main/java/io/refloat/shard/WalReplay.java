@@ -77,6 +77,11 @@ final class WalReplay {
     this.cancelled = cancelled;
   }
 
+  /** Runs have added to the history, which a flush must keep even if their rows are cleared. */
+  void noteEarlierEdits() {
+    sawEdit = true;
+  }
+
   /** Throws if the opening is cancelled. */
   void takeAll(ReplayFilter strand, Iterator<ByteBuffer> buffers, IntFunction<ByteBuffer> again) {
     for (int place = 0; buffers.hasNext(); place++) {
@@ -193,7 +198,7 @@ final class WalReplay {
         unflushed,
         List.copyOf(kept),
         ReadView.plus(salvaged, spills.finish()),
-        runs.isEmpty() && salvaged.isEmpty() && !sawEdit,
+        !sawEdit,
         !salvaged.isEmpty());
   }
 }

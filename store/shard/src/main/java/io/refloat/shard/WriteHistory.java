@@ -18,6 +18,7 @@ import io.refloat.shard.model.TooManyTokensException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +43,8 @@ final class WriteHistory {
     List<SortedFile> needed = new ArrayList<>();
     Comparator<SortedFile> latestFirst =
         Comparator.comparing(SortedFile::checkpointAsOf).reversed();
-    for (SortedFile file : files.stream().sorted(latestFirst).toList()) {
+    Stream<SortedFile> withHistory = files.stream().filter(it -> it.ref().loadEpoch() == 0);
+    for (SortedFile file : withHistory.sorted(latestFirst).toList()) {
       if (needed.stream().noneMatch(other -> other.ref().range().covers(file.ref().range()))) {
         needed.add(file);
       }

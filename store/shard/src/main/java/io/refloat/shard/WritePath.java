@@ -18,7 +18,6 @@ import io.refloat.shard.model.ChangeId;
 import io.refloat.shard.model.Epoch;
 import io.refloat.shard.model.InvalidRequestException;
 import io.refloat.shard.model.KeyRange;
-import io.refloat.shard.model.LoadTimestamp;
 import io.refloat.shard.model.Outcome;
 import io.refloat.shard.model.Schema;
 import io.refloat.storage.LogWriter;
@@ -27,7 +26,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,6 +78,7 @@ final class WritePath {
   private final TimestampPicker timestamps;
   private final JudgedChanges judged;
   private final EarlierDeletes deletes;
+  private final LoadStamper loads;
   private CompletableFuture<Outcome> lastEdit =
       CompletableFuture.completedFuture(new Outcome.Applied(List.of()));
   private long frozenThrough;
@@ -112,6 +111,13 @@ final class WritePath {
     history.clipHorizons(range, host.schema());
     this.horizons =
         new HorizonKeeper(host, schema, opening, history.horizons(), lock, new HorizonEdits());
+    this.loads =
+        new LoadStamper(
+            host, range, timestamps, history, reader, horizons, claims, lock, new LoadEdits());
+  }
+
+  LoadStamper loads() {
+    return loads;
   }
 
   EarlierDeletes deletes() {
@@ -427,59 +433,8 @@ final class WritePath {
     }
   }
 
-  LoadTimestamp timestampForLoad(long load) {
-    return locked(() -> timestamps.ofLoad(load).orElseGet(() -> pickForLoad(load)));
-  }
-
-  private LoadTimestamp pickForLoad(long load) {
-    LoadTimestamp picked = timestamps.pickForLoad(load, range, host.schema(), host.stampMicros());
-    logFloor();
-    return picked;
-  }
-
-  /** As {@link #allDurable}, but false too if the shard has stopped logging. */
-  CompletableFuture<Boolean> confirmLoadTimestamps() {
-    return locked(() -> takesNoEdits() ? CompletableFuture.completedFuture(false) : allDurable());
-  }
-
-  /** The row is claimed, so that no put comes between its search and the pick. */
-  long timestampForLoad(LoadTimestamp picked, byte[] row, ReadScope scope) {
-    return claims.whileClaimed(row, scope, () -> stampClaimed(picked.micros(), row, scope));
-  }
-
-  private long stampClaimed(long ofLoad, byte[] row, ReadScope scope) {
-    var lead = new TimestampPicker.Lead(ofLoad, Math.max(ofLoad, locked(history::pickedTimestamp)));
-    long rowFloor = reader.rowFloor(row, horizons.expiry(), lead, scope);
-    if (rowFloor < ofLoad) {
-      return ofLoad;
-    }
-    return locked(
-        () -> {
-          long micros = timestamps.pickForLoadedRow(host.schema(), rowFloor);
-          logFloor();
-          return micros;
-        });
-  }
-
-  /** No later owner of any of the rows may give a put what a load has got, whatever its clock. */
-  private void logFloor() {
-    if (!takesNoEdits()) {
-      EditHeader header = EditHeader.reserving(history.pickedTimestamp());
-      append(header.encodeAlone(range.start(), nextSequence()), header);
-    }
-  }
-
   private boolean takesNoEdits() {
     return stopped || inFlight.isAbandoned();
-  }
-
-  private <T> T locked(Supplier<T> work) {
-    lock.lock();
-    try {
-      return work.get();
-    } finally {
-      lock.unlock();
-    }
   }
 
   long lastCounter() {
@@ -492,6 +447,21 @@ final class WritePath {
 
   long retryMemoryBytes() {
     return retryMemoryBytes;
+  }
+
+  private final class LoadEdits implements LoadStamper.Edits {
+    @Override
+    public void reserve(long micros) {
+      if (!takesNoEdits()) {
+        EditHeader header = EditHeader.reserving(micros);
+        append(header.encodeAlone(range.start(), nextSequence()), header);
+      }
+    }
+
+    @Override
+    public CompletableFuture<Boolean> confirm() {
+      return takesNoEdits() ? CompletableFuture.completedFuture(false) : allDurable();
+    }
   }
 
   private final class HorizonEdits implements HorizonKeeper.Edits {

@@ -121,6 +121,9 @@ class GarbageTest {
     for (int flush = 1; flush < 3 * flushesPerAge; flush++) {
       cluster.moveClock(AGE / flushesPerAge);
       fill("brief:" + flush);
+      if (flush % (flushesPerAge / 2) == 0) {
+        sweep();
+      }
       most = Math.max(most, settle());
       assertThat(shard.shard().usage().files()).isLessThan(12);
     }
@@ -129,6 +132,52 @@ class GarbageTest {
 
     assertThat(most).isLessThan(one * flushesPerAge * 13 / 10);
     assertThat(written / (3.0 * flushesPerAge * one)).isLessThan(3.5);
+  }
+
+  @Test
+  void aSweepTakesTheOneRowThatWasDeletedAndLeavesLaterFilesToExpire() throws InterruptedException {
+    fill("brief:a");
+    shard.write("row 7", new Mutation.DeleteRow());
+    shard.flush();
+    fill("brief:b");
+    FileRef later = shard.changes().getLast().added().getFirst();
+
+    sweep();
+
+    assertThat(shard.changes().getLast().removed()).hasSize(2).doesNotContain(later);
+    assertThat(shard.read("row 7")).singleElement().asString().startsWith("brief:b");
+    int changes = shard.changes().size();
+    sweep();
+    assertThat(shard.changes()).hasSize(changes);
+  }
+
+  @Test
+  void aSweepTakesWhatWouldNeverExpireWhole() throws InterruptedException {
+    var future = OptionalLong.of(cluster.wallMicros() + 100 * AGE);
+    for (Mutation lasting :
+        List.of(put("g:a", "no age"), new Mutation.Put(column("brief:a"), bytes("v"), future))) {
+      shard.write("lasting", lasting);
+      fill("brief:a");
+      FileRef file = shard.changes().getLast().added().getFirst();
+
+      sweep();
+
+      assertThat(shard.changes().getLast().removed()).contains(file);
+    }
+  }
+
+  @Test
+  void aSweepDropsAnExpiredFileThatIsTooSmallForAnyOtherRule() throws InterruptedException {
+    shard.write("row", put("brief:a", "v"));
+    shard.flush();
+    FileRef small = shard.changes().getLast().added().getFirst();
+    cluster.moveClock(2 * AGE);
+    fill("brief:b");
+    assertThat(shard.shard().needsCompaction()).isFalse();
+
+    sweep();
+
+    assertThat(shard.changes().getLast().removed()).containsExactly(small);
   }
 
   @Test
@@ -183,6 +232,10 @@ class GarbageTest {
     }
     assertThat(shard.shard().needsCompaction()).isFalse();
     return storedBytes();
+  }
+
+  private void sweep() throws InterruptedException {
+    shard.shard().sweep(AGE / 2, () -> false, _ -> {});
   }
 
   private long storedBytes() {

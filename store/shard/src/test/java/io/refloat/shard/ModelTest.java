@@ -16,6 +16,7 @@ import io.refloat.shard.model.FileRef;
 import io.refloat.shard.model.FormerLimits;
 import io.refloat.shard.model.KeyRange;
 import io.refloat.shard.model.KeySelection;
+import io.refloat.shard.model.Mutation;
 import io.refloat.shard.model.Outcome;
 import io.refloat.shard.model.ResultCell;
 import io.refloat.shard.model.ResultPage;
@@ -38,6 +39,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -87,6 +89,17 @@ class ModelTest {
     }
   }
 
+  /** Other runs have hardly a file that a sweep would leave to expire. */
+  @Test
+  void andWhenSweepsLeaveFilesToExpire() throws InterruptedException {
+    int partialSweeps = 0;
+    for (long seed = 0; seed < Long.getLong("refloat.seeds", 150) / 10; seed++) {
+      var trial = new Trial(new SplittableRandom(seed), true, false, Timestamps.MICROS);
+      partialSweeps += trial.runAsTimeSeries();
+    }
+    assertThat(partialSweeps).isGreaterThan(20);
+  }
+
   static LongStream fewerSeeds() {
     return seeds().limit(seeds().count() * 2 / 5);
   }
@@ -132,6 +145,9 @@ class ModelTest {
 
     /** An unread cell that has expired would be live again if the clock went back at any moment. */
     private final boolean cellsExpire;
+
+    /** Nearly all writes are then puts to the one family that has a limit on age. */
+    private boolean isTimeSeries;
 
     private FamilySpec first;
     private NaiveTable model;
@@ -182,6 +198,22 @@ class ModelTest {
       run(STEPS / 2);
       cluster.runAt(ClusterVersion.NEWEST);
       run(STEPS / 2);
+    }
+
+    /** Returns how many sweeps took some of a shard's files, and left others. */
+    int runAsTimeSeries() throws InterruptedException {
+      isTimeSeries = true;
+      int partial = 0;
+      for (int round = 0; cellsExpire && round < STEPS / 20; round++) {
+        run(20);
+        for (HostedShard shard : shards) {
+          int reported = shard.changes().size();
+          shard.shard().sweep(random.nextInt(1, 400), () -> false, _ -> {});
+          partial += shard.changes().size() > reported && shard.shard().usage().files() > 1 ? 1 : 0;
+        }
+        scan(KeyRange.ALL, requests.everything());
+      }
+      return partial;
     }
 
     /** Each part ends by reading everything, so all that has expired is then gone for good. */
@@ -285,6 +317,10 @@ class ModelTest {
         case 7, 8, 9, 10, 11 -> shard.shard().compact(() -> false);
         case 12 -> failToWrite(shard);
         case 13 -> shard.shard().compactAll(() -> false, _ -> {});
+        case 14 -> {
+          shard.flush();
+          shard.shard().sweep(1_000_000, () -> false, _ -> {});
+        }
         default -> shard.flush();
       }
     }
@@ -340,6 +376,9 @@ class ModelTest {
           withSeries && random.nextInt(5) == 0
               ? requests.series(newId())
               : requests.change(newId());
+      if (isTimeSeries && random.nextInt(10) > 0) {
+        change = putsThatExpire(change.id());
+      }
       HostedShard shard = shardOf(change.row());
       CompletableFuture<Outcome> outcome = shard.shard().write(change);
       long picked = shard.lastPickedTimestamp();
@@ -351,6 +390,17 @@ class ModelTest {
       shard.sync();
       assertThat(outcome).isCompletedWithValue(model.apply(change, picked));
       answered.add(Map.entry(change, outcome.join()));
+    }
+
+    private Change putsThatExpire(ChangeId id) {
+      return Stream.generate(() -> requests.change(id))
+          .filter(change -> change.mutations().stream().allMatch(this::isPutToFirst))
+          .findFirst()
+          .orElseThrow();
+    }
+
+    private boolean isPutToFirst(Mutation mutation) {
+      return mutation instanceof Mutation.Put put && put.column().family().equals(first.name());
     }
 
     private ChangeId newId() {

@@ -13,6 +13,7 @@ import io.refloat.storage.StoragePath;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -58,7 +59,8 @@ class ReturningDiskTest {
             8,
             givenUp,
             List.of(),
-            Optional.empty());
+            Optional.empty(),
+            Map.of());
 
     assertThatThrownBy(
             () -> Shard.open(context, opening, new ReplayMemoryTest.IdleHost(cluster), () -> false))

@@ -1,8 +1,8 @@
 package io.refloat.cli;
 
-import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
@@ -13,7 +13,6 @@ import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
-import io.refloat.protocol.GrpcNetwork;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -23,6 +22,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The rules between modules. It lives here because only this module sees them all. */
 class ArchitectureTest {
+  private static final String REAL_NETWORK = "io\\.refloat\\.protocol\\.Grpc(Network|Port)\\b.*";
+
   private static final JavaClasses PRODUCT =
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests())
@@ -95,16 +96,16 @@ class ArchitectureTest {
         .should()
         .beFreeOfCycles()
         .ignoreDependency(
-            belongToAnyOf(GrpcNetwork.class),
-            resideInAnyPackage("..protocol.paths", "..protocol.probes"))
+            nameMatching(REAL_NETWORK),
+            resideInAnyPackage("..protocol.lanes", "..protocol.paths", "..protocol.probes"))
         .check(PRODUCT);
   }
 
   @Test
-  void onlyOneClassBuildsChannelsAndServers() {
+  void onlyTheRealNetworkBuildsChannelsAndServers() {
     noClasses()
         .that()
-        .haveNameNotMatching(Pattern.quote(GrpcNetwork.class.getName()) + ".*")
+        .haveNameNotMatching(REAL_NETWORK)
         .should()
         .dependOnClassesThat()
         .haveNameMatching("io\\.grpc\\..*(Channel|Server)Builder")
@@ -128,6 +129,9 @@ class ArchitectureTest {
         .resideOutsideOfPackages("..catalog.raft", "..catalog.disk")
         .and()
         .doNotHaveFullyQualifiedName("io.refloat.fileservice.catalog.state.Namespace")
+        // It only passes on a timed wait that the program itself asked for.
+        .and()
+        .doNotHaveFullyQualifiedName("io.refloat.client.WatchedFuture")
         .should()
         .accessTargetWhere(
             DescribedPredicate.<JavaAccess<?>>describe(

@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -42,7 +41,9 @@ public final class BackupObjectFuzz implements FuzzTarget {
     }
     assertThat(repository.list()).hasSize(1);
     try {
-      assertThat(repository.verify(ID, _ -> {})).hasSize(repository.manifest(ID).getFilesCount());
+      assertThat(repository.verify(ID, _ -> {}))
+          .hasSize(
+              repository.manifest(ID).getFilesCount() + repository.manifest(ID).getPagesCount());
     } catch (BackupException _) {
       // It names the object.
     }
@@ -94,10 +95,12 @@ public final class BackupObjectFuzz implements FuzzTarget {
     }
 
     @Override
-    public Map<String, Long> list(String folder) {
-      return objects.entrySet().stream()
-          .filter(it -> it.getKey().startsWith(folder))
-          .collect(Collectors.toMap(Map.Entry::getKey, it -> (long) it.getValue().length));
+    public void scan(String folder, Visitor visitor) throws IOException {
+      for (var object : new TreeMap<>(objects).entrySet()) {
+        if (object.getKey().startsWith(folder)) {
+          visitor.visit(object.getKey(), object.getValue().length);
+        }
+      }
     }
 
     @Override

@@ -2,8 +2,20 @@ package io.refloat.fuzz;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.refloat.coordinator.format.ClusterDomain;
+import io.refloat.coordinator.operations.ChangeRules;
+import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.environment.ClusterVersion;
+import io.refloat.protocol.access.AccessRules;
+import io.refloat.protocol.access.Grant;
+import io.refloat.protocol.access.Level;
+import io.refloat.protocol.tenants.RulesEdit;
+import io.refloat.protocol.tenants.TenantRules;
+import java.nio.ByteBuffer;
+import java.util.HexFormat;
+import java.util.List;
 import java.util.zip.CRC32C;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -11,20 +23,20 @@ import org.junit.jupiter.params.provider.CsvSource;
 class StoredFormatsTest {
   @ParameterizedTest
   @CsvSource({
-    "EDIT,               11, eeb46b63",
-    "LOG_ENTRY,          11, 32dc4e14",
-    "BLOCK,              11, ca66ba06",
-    "COLUMN_BLOCK,       11, c99480a8",
-    "SORTED_FILE,        11, 066fd1d9",
-    "SUMMARIZED_FILE,    11, f908a11d",
-    "DEDUP_TABLE,        11, e8264628",
-    "MANIFEST,           11, 9c999c05",
-    "LOCATOR,            11, 40b19142",
-    "FRAMES,             11, cdf6962c",
-    "CATALOG_COMMAND,    11, cab1aa1d",
-    "CATALOG_SNAPSHOT,   11, 6f236568",
-    "PROCEDURE_LOG,      11, 5535849f",
-    "PROCEDURE_SNAPSHOT, 11, d5486ce0",
+    "EDIT,               13, eeb46b63",
+    "LOG_ENTRY,          13, 32dc4e14",
+    "BLOCK,              13, ca66ba06",
+    "COLUMN_BLOCK,       13, c99480a8",
+    "SORTED_FILE,        13, 066fd1d9",
+    "SUMMARIZED_FILE,    13, f908a11d",
+    "DEDUP_TABLE,        13, e8264628",
+    "MANIFEST,           13, fca5a47f",
+    "LOCATOR,            13, 40b19142",
+    "FRAMES,             13, cdf6962c",
+    "CATALOG_COMMAND,    13, cab1aa1d",
+    "CATALOG_SNAPSHOT,   13, 6f236568",
+    "PROCEDURE_LOG,      13, 3b5ee05b",
+    "PROCEDURE_SNAPSHOT, 13, 58f4ca59",
   })
   void whatIsStoredChangesOnlyWithTheFormatsNumber(FuzzTargets stored, int format, String checksum)
       throws Exception {
@@ -36,5 +48,41 @@ class StoredFormatsTest {
             "%s: if its encoding has changed, and not just its samples, add a cluster version (docs/internals/formats.md)",
             stored)
         .isEqualTo(format + ", " + checksum);
+  }
+
+  /** The stored clusters have no TLS, and so no grant. These bytes must never be made anew. */
+  @Test
+  void grantsThatVersion13StoredMeanTheSame() {
+    var domain = new ClusterDomain();
+    var owning =
+        Grant.newBuilder().setCaller("a").setPattern("a.*").setLevel(Level.OWN).setBackupsIn("/b");
+    var reading = Grant.newBuilder().setCaller("b").setPattern("t").setLevel(Level.READ);
+    var writing = Grant.newBuilder().setCaller("c").setPattern("*").setLevel(Level.WRITE);
+    var access =
+        AccessRules.newBuilder()
+            .addGrants(owning)
+            .addGrants(reading)
+            .addGrants(writing)
+            .setEnforced(true);
+
+    assertThat(
+            domain
+                .changeCodec()
+                .decode(
+                    bytes(
+                        "82012852260a0e0a01611203612e2a180322022f620a080a016212017418010a080a016312012a18021001")))
+        .isEqualTo(
+            new ClusterChange.RulesRecorded(TenantRules.newBuilder().setAccess(access).build()));
+    assertThat(
+            List.of("2110520e0a01611203612e2a180322022f62", "210a5a080a01621201741801", "21026001"))
+        .<Object>map(it -> domain.procedureCodec().decode(bytes(it)))
+        .containsExactly(
+            new ChangeRules(RulesEdit.newBuilder().setGrant(owning).build()),
+            new ChangeRules(RulesEdit.newBuilder().setRevoke(reading).build()),
+            new ChangeRules(RulesEdit.newBuilder().setEnforceGrants(true).build()));
+  }
+
+  private static ByteBuffer bytes(String hex) {
+    return ByteBuffer.wrap(HexFormat.of().parseHex(hex));
   }
 }

@@ -10,6 +10,7 @@ import io.refloat.environment.Environment;
 import io.refloat.environment.VersionGate;
 import io.refloat.environment.VersionRange;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.Beat;
 import io.refloat.protocol.Callers;
 import io.refloat.protocol.ClusterBinding;
 import io.refloat.protocol.Network;
@@ -19,6 +20,8 @@ import io.refloat.protocol.TrackedReply;
 import io.refloat.protocol.VersionMismatchException;
 import io.refloat.protocol.WrongClusterException;
 import io.refloat.protocol.data.DataGrpc;
+import io.refloat.protocol.security.AccessControl;
+import io.refloat.protocol.security.CertificateHolder;
 import java.net.ConnectException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,6 +32,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +49,8 @@ final class SimulatedNetwork implements Network {
   private final Map<Object, ClientCall<?, ?>> outgoing = new LinkedHashMap<>();
   private final ClusterBinding binding = new ClusterBinding();
   private VersionGate version = new VersionGate(VersionRange.OF_THIS_BUILD);
+
+  private @Nullable CertificateHolder certificate;
 
   SimulatedNetwork(SimulatedNode node, Scheduler scheduler, Links links) {
     this.node = node;
@@ -155,6 +161,10 @@ final class SimulatedNetwork implements Network {
         });
   }
 
+  void hold(CertificateHolder holder) {
+    certificate = holder;
+  }
+
   void support(VersionRange supported) {
     version = new VersionGate(supported);
   }
@@ -190,6 +200,8 @@ final class SimulatedNetwork implements Network {
     private final long cluster = binding.id();
     private final PeerVersion callersVersion = PeerVersion.of(version);
 
+    private final @Nullable CertificateHolder peer = certificate;
+
     Delivery(Address to, MethodDescriptor<Q, R> method, Q request, CompletableFuture<R> reply) {
       this.to = to;
       this.method = method;
@@ -205,7 +217,7 @@ final class SimulatedNetwork implements Network {
       if (port == null || isRejected()) {
         fail(ifNobodyListens);
       } else {
-        port.serve(this);
+        port.takeIn(this);
       }
     }
 
@@ -227,6 +239,7 @@ final class SimulatedNetwork implements Network {
     private final Address address;
     private final Routes routes;
     private final Set<Delivery<?, ?>> unanswered = new LinkedHashSet<>();
+    private final List<Delivery<?, ?>> unread = new ArrayList<>();
     private final List<ServerServiceDefinition> streaming;
 
     /** For each stream that is being served, what resets it. */
@@ -266,7 +279,33 @@ final class SimulatedNetwork implements Network {
       return null;
     }
 
-    private <Q, R> void serve(Delivery<Q, R> delivery) {
+    /** A patient call lies unread until the beat, and a port that closes meanwhile resets it. */
+    private void takeIn(Delivery<?, ?> delivery) {
+      Beat beat = routes.beat().orElse(null);
+      if (beat == null || !Beat.isPatient(delivery.request)) {
+        serve(delivery, work -> node.start(delivery.method.getFullMethodName(), work));
+        return;
+      }
+      unanswered.add(delivery);
+      unread.add(delivery);
+      if (unread.size() == 1) {
+        node.after(
+            Duration.ofNanos(beat.nanosUntilNext()), () -> node.start("beat", () -> readOn(beat)));
+      }
+    }
+
+    private void readOn(Beat beat) {
+      beat.struck(node.nanos());
+      List<Delivery<?, ?>> arrived = List.copyOf(unread);
+      unread.clear();
+      for (Delivery<?, ?> delivery : arrived) {
+        if (unanswered.remove(delivery)) {
+          serve(delivery, Runnable::run);
+        }
+      }
+    }
+
+    private <Q, R> void serve(Delivery<Q, R> delivery, Executor thread) {
       if (binding.isForeign(delivery.cluster)) {
         delivery.fail(
             new WrongClusterException(address, binding.id(), delivery.cluster).toStatus());
@@ -284,9 +323,10 @@ final class SimulatedNetwork implements Network {
           @SuppressWarnings("unchecked") // the same method has the same types
           var typed = (Routes.Route<Q, R>) route;
           unanswered.add(delivery);
-          node.start(
-              delivery.method.getFullMethodName(),
-              () -> Callers.afterUpload(delivery.uploadTime, () -> answer(typed, delivery)));
+          Runnable call =
+              () -> Callers.afterUpload(delivery.uploadTime, () -> answer(typed, delivery));
+          CertificateHolder peer = delivery.peer;
+          thread.execute(peer == null ? call : () -> AccessControl.handOverFrom(peer, call));
           return;
         }
       }

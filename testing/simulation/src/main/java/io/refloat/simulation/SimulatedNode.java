@@ -3,6 +3,7 @@ package io.refloat.simulation;
 import io.refloat.environment.Environment;
 import io.refloat.environment.VersionRange;
 import io.refloat.protocol.Network;
+import io.refloat.protocol.security.CertificateHolder;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -52,6 +53,12 @@ public final class SimulatedNode implements Environment {
   /** Makes this a process of another build. Called before anything runs on it. */
   public SimulatedNode supporting(VersionRange versions) {
     network.support(versions);
+    return this;
+  }
+
+  /** Has handlers take its calls for that holder's, as with TLS. No port checks its role. */
+  public SimulatedNode holding(CertificateHolder certificate) {
+    network.hold(certificate);
     return this;
   }
 
@@ -177,6 +184,11 @@ public final class SimulatedNode implements Environment {
   @Override
   public double slowdown() {
     return scheduler.slowdown;
+  }
+
+  @Override
+  public boolean workTakesTime() {
+    return false;
   }
 
   @Override

@@ -70,7 +70,10 @@ final class AotTrainingRun {
     String where = " --cluster=" + cluster.layout().coordinators().getFirst();
     COMMANDS.forEach(command -> execute((command + where).split(" ", -1)));
     execute("status", "--json", "--cluster=" + cluster.folder());
-    var rehearsal = new RehearsalSandbox().play(Rehearsal.Script.OF_A_COORDINATOR);
+    var rehearsal =
+        new RehearsalSandbox()
+            .play(Rehearsal.Script.OF_A_COORDINATOR)
+            .thenCompose(_ -> new RehearsalSandbox().playRackLosses());
     RecoveryTraining.play(cluster.layout(), Path.of(arguments[0], "doomed"));
     RestartTraining.play(cluster.layout(), Path.of(arguments[0], "restarted"));
     shakeHands(TlsCredentials.read(Path.of(arguments[0], "certs", AccessRole.NODE.label())));

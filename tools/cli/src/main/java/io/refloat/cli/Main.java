@@ -7,6 +7,7 @@ import io.refloat.cli.certs.CertsCommand;
 import io.refloat.cli.cluster.CheckCommand;
 import io.refloat.cli.cluster.ClusterCommand;
 import io.refloat.cli.cluster.StatusCommand;
+import io.refloat.cli.cluster.TopCommand;
 import io.refloat.cli.data.AppendCommand;
 import io.refloat.cli.data.DeleteCommand;
 import io.refloat.cli.data.GetCommand;
@@ -30,6 +31,10 @@ import io.refloat.cli.operations.SnapshotCommand;
 import io.refloat.cli.operations.TableCommand;
 import io.refloat.cli.operations.UpgradeCommand;
 import io.refloat.cli.run.RunCommand;
+import io.refloat.cli.tenants.AccessCommand;
+import io.refloat.cli.tenants.GrantCommand;
+import io.refloat.cli.tenants.LimitCommand;
+import io.refloat.cli.tenants.RevokeCommand;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -49,6 +54,7 @@ public final class Main {
           ClusterCommand.class,
           MachineCommand.class,
           StatusCommand.class,
+          TopCommand.class,
           CheckCommand.class,
           LostCommand.class,
           TableCommand.class,
@@ -63,6 +69,7 @@ public final class Main {
           ShardCommand.class,
           DrainCommand.class,
           AutoCommand.class,
+          LimitCommand.class,
           OpCommand.class,
           BackupCommand.class,
           UpgradeCommand.class,
@@ -70,6 +77,9 @@ public final class Main {
           RepairCommand.class,
           FileNodesCommand.class,
           CertsCommand.class,
+          GrantCommand.class,
+          RevokeCommand.class,
+          AccessCommand.class,
           RunCommand.class,
           CompletionCommand.class);
 

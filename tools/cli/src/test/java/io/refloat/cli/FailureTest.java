@@ -37,6 +37,18 @@ class FailureTest {
   }
 
   @Test
+  void aFailureInJsonHasACodeAndSaysWhetherItTookEffect() throws IOException {
+    var put =
+        Invocation.inProcess("put", "t", "r", "f:q", "v", "--json", "--cluster=" + folder).json();
+    var misuse = Invocation.inProcess("put", "--json").json();
+
+    assertThat(put.get("code").asText()).isEqualTo("unavailable");
+    assertThat(put.get("effect").asText()).isEqualTo("none");
+    assertThat(misuse.get("code").asText()).isEqualTo("invalid");
+    assertThat(misuse.get("effect").asText()).isEqualTo("none");
+  }
+
+  @Test
   void anArgumentThatCouldNotBeDecodedIsRefused() {
     Invocation put =
         Invocation.inProcess("put", "t", "Ren\uFFFD", "f:q", "v", "--cluster", folder.toString());

@@ -23,7 +23,7 @@ class OptionsPageTest {
       # The options of a node
 
       Give these to `refloat run ROLE`, or put them in [a configuration file](configuration.md).
-      `machine up` and `cluster up` pass them on, as in `--server-option=--gather-ms=0`. A number in brackets is the default.
+      `machine up` passes them on, as in `--server-option=--gather-ms=0`. A number in brackets is the default.
       This page is generated from the commands' help by `OptionsPageTest`.
       """;
 

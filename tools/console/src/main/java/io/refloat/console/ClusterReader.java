@@ -1,6 +1,7 @@
 package io.refloat.console;
 
 import io.grpc.MethodDescriptor;
+import io.grpc.Status;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.admin.AdminGrpc;
@@ -27,7 +28,15 @@ import io.refloat.protocol.inspection.GetOverviewRequest;
 import io.refloat.protocol.inspection.InspectionGrpc;
 import io.refloat.protocol.inspection.Overview;
 import io.refloat.protocol.inspection.ShardSummary;
+import io.refloat.protocol.security.CertificateHolder;
+import io.refloat.protocol.security.Grants;
 import io.refloat.protocol.security.KeyRedaction;
+import io.refloat.protocol.security.Proxies;
+import io.refloat.protocol.tenants.GetRulesRequest;
+import io.refloat.protocol.tenants.TenantsGrpc;
+import io.refloat.protocol.usage.GetTopRequest;
+import io.refloat.protocol.usage.Top;
+import io.refloat.protocol.usage.UsageGrpc;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -80,6 +89,20 @@ final class ClusterReader {
     return overview;
   }
 
+  /** A coordinator that does not know the call has none. */
+  Grants grants() {
+    var request = GetRulesRequest.getDefaultInstance();
+    return network
+        .call(active(), TenantsGrpc.getGetRulesMethod(), request, settings.timeouts().silence())
+        .thenApply(reply -> new Grants(reply.getRules().getAccess()))
+        .exceptionallyCompose(
+            failure ->
+                Status.fromThrowable(failure).getCode() == Status.Code.UNIMPLEMENTED
+                    ? CompletableFuture.completedFuture(Grants.NONE)
+                    : CompletableFuture.failedFuture(failure))
+        .join();
+  }
+
   ListTablesReply tables() {
     return call(AdminGrpc.getListTablesMethod(), ListTablesRequest.getDefaultInstance());
   }
@@ -93,6 +116,13 @@ final class ClusterReader {
   UpgradeStatus versions() {
     var request = GetUpgradeStatusRequest.getDefaultInstance();
     return call(AdminGrpc.getGetUpgradeStatusMethod(), request, settings.timeouts().call());
+  }
+
+  /** The coordinator hides the keys that the viewer may not see. */
+  Top top(int seconds, Optional<CertificateHolder> viewer) {
+    var request = GetTopRequest.newBuilder().setSeconds(seconds);
+    viewer.ifPresent(it -> request.setOnBehalfOf(Proxies.naming(it)));
+    return call(UsageGrpc.getGetTopMethod(), request.build());
   }
 
   Operation operation(long id) {
@@ -216,13 +246,17 @@ final class ClusterReader {
     return call(method, request, settings.timeouts().silence());
   }
 
-  private <Q, R> R call(MethodDescriptor<Q, R> method, Q request, Duration timeout) {
+  private Address active() {
     String active = activeAddress.get();
     if (active.isEmpty()) {
       throw HttpFailure.unavailable("no coordinator is known to have been active yet");
     }
+    return Address.parse(active);
+  }
+
+  private <Q, R> R call(MethodDescriptor<Q, R> method, Q request, Duration timeout) {
     try {
-      R reply = network.call(Address.parse(active), method, request, timeout).join();
+      R reply = network.call(active(), method, request, timeout).join();
       return showsKeys ? reply : KeyRedaction.applyTo(reply);
     } catch (CompletionException e) {
       throw HttpFailure.ofCall(e);

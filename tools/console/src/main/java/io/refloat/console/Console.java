@@ -79,13 +79,16 @@ public final class Console implements HttpHandler {
     }
   }
 
-  private FullHttpResponse route(HttpRequest request, Optional<CertificateHolder> caller) {
-    guard.requireOwnHost(request.headers(), caller.isPresent());
+  private FullHttpResponse route(HttpRequest request, Optional<CertificateHolder> peer) {
+    guard.requireOwnHost(request.headers(), peer.isPresent());
+    var uri = new QueryStringDecoder(request.uri());
+    // The coordinator itself hides keys from each viewer of the busiest rows.
+    Optional<CertificateHolder> caller =
+        uri.rawPath().equals("/api/top") ? peer : peer.map(withKeys::asViewer);
     ConsoleApi api =
         caller.map(it -> it.role().includes(KeyRedaction.SEES_KEYS)).orElse(true)
             ? withKeys
             : withoutKeys;
-    var uri = new QueryStringDecoder(request.uri());
     if (request.method().equals(HttpMethod.POST)) {
       BrowserGuard.requireNoForeignPage(request.headers());
       BrowserGuard.requireOwnPage(request.headers(), caller.isPresent());

@@ -14,20 +14,26 @@ import io.refloat.protocol.security.AccessControl;
 import io.refloat.protocol.security.AccessPolicy;
 import io.refloat.protocol.security.AccessRole;
 import io.refloat.protocol.security.CertificateHolder;
+import io.refloat.protocol.security.Grants;
+import io.refloat.protocol.security.Rights;
+import io.refloat.protocol.usage.UsageGrpc;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The paths under {@code /api}. The console calls the cluster as a node, so it checks roles itself:
- * each path needs the role that the {@link AccessPolicy} asks for the call that it stands for.
+ * each path needs the role that the {@link AccessPolicy} asks for the call that it stands for. Only
+ * an admin changes anything here.
  */
 final class ConsoleApi {
   private static final Logger log = LoggerFactory.getLogger(ConsoleApi.class);
@@ -79,6 +85,23 @@ final class ConsoleApi {
             new Endpoint(AdminGrpc.getGetOperationMethod(), (uri, _) -> operation(uri)));
   }
 
+  /**
+   * Answers are shared, so one whom grants keep from some table sees what a monitor does. So does
+   * anybody who needs grants while they cannot be read.
+   */
+  CertificateHolder asViewer(CertificateHolder caller) {
+    Supplier<Grants> grants = () -> cache.get("grants", _ -> cluster.grants());
+    var monitor = new CertificateHolder(caller.name(), AccessRole.MONITOR);
+    try {
+      return caller.role() == AccessRole.MONITOR
+              || Rights.of(Optional.of(caller), grants, null).mayRead(Grants.EVERY_TABLE)
+          ? caller
+          : monitor;
+    } catch (CompletionException _) {
+      return monitor;
+    }
+  }
+
   /** Returns JSON, which all whose roles allow the same request share. */
   byte[] get(QueryStringDecoder uri, Optional<CertificateHolder> caller) {
     if (uri.rawPath().equals("/api/viewing")) {
@@ -89,6 +112,9 @@ final class ConsoleApi {
               may(caller, AdminGrpc.getCancelMethod()),
               may(caller, AdminGrpc.getSubmitMethod()),
               !settings.catalog().isEmpty()));
+    }
+    if (uri.rawPath().equals("/api/top")) {
+      return top(uri, caller);
     }
     Endpoint endpoint = reads.get(uri.rawPath());
     if (endpoint == null) {
@@ -104,6 +130,15 @@ final class ConsoleApi {
       case "/api/snapshot" -> submit(uri, caller);
       default -> throw notFound();
     };
+  }
+
+  /** Not shared among viewers, since each may read other tables. */
+  private byte[] top(QueryStringDecoder uri, Optional<CertificateHolder> caller) {
+    require(caller, UsageGrpc.getGetTopMethod());
+    String asked = parameter(uri, "seconds");
+    int seconds = asked.isEmpty() ? 0 : Integer.parseInt(asked);
+    return cache.get(
+        "top " + seconds + " for " + caller, _ -> Responses.encode(cluster.top(seconds, caller)));
   }
 
   private byte[] submit(QueryStringDecoder uri, Optional<CertificateHolder> caller) {
@@ -174,7 +209,9 @@ final class ConsoleApi {
   }
 
   private static AccessRole roleFor(MethodDescriptor<?, ?> call) {
-    return AccessPolicy.leastRoleFor(call.getFullMethodName());
+    boolean changes =
+        call.equals(AdminGrpc.getSubmitMethod()) || call.equals(AdminGrpc.getCancelMethod());
+    return changes ? AccessRole.ADMIN : AccessPolicy.leastRoleFor(call.getFullMethodName());
   }
 
   private static String parameter(QueryStringDecoder uri, String name) {

@@ -12,15 +12,17 @@ import {recoveriesPage} from './recoveries.js';
 import {confirmSnapshotAction, snapshotsPage} from './snapshots.js';
 import {verdict as verdictOn} from './summary.js';
 import {shardsPage, tablesPage} from './tables.js';
+import {slownessNow, topPage} from './top.js';
 import {versionsPage} from './versions.js';
 import {badge, empty, href, mark, sentence} from './widgets.js';
 
 const STALE_MILLIS = 3000;
 const TYPING_MILLIS = 200;
-const TABS = ['Overview', 'Recoveries', 'Operations', 'Tables', 'Shards', 'Snapshots', 'Versions'];
+const TABS = ['Overview', 'Top', 'Recoveries', 'Operations', 'Tables', 'Shards', 'Snapshots', 'Versions'];
 const PAGES = new Map(
   Object.entries({
     overview: overviewPage,
+    top: topPage,
     recoveries: recoveriesPage,
     versions: versionsPage,
     operations: operationsPage,
@@ -48,7 +50,7 @@ function render() {
   let page = !stale && empty('Loading…');
   let verdict = ['idle', 'Loading'];
   if (overview.data) {
-    const cluster = describeCluster(overview.data, storage);
+    const cluster = {...describeCluster(overview.data, storage), slowness: slownessNow()};
     verdict = verdictOn(cluster);
     page = PAGES.get(name)(cluster, parameters, viewing);
     if (stale) moveIfServerIsGone(overview.data.coordinators);

@@ -6,6 +6,7 @@ import {bytes, compact, count, number, sum} from './format.js';
 import {racksPanel} from './racks.js';
 import {latestRecovery} from './recoveries.js';
 import {summary} from './summary.js';
+import {slowPanel} from './top.js';
 import {href} from './widgets.js';
 
 const AUTOMATIONS = {balance: 'Balancer', split: 'Automatic splits', merge: 'Automatic merges'};
@@ -13,6 +14,7 @@ const AUTOMATIONS = {balance: 'Balancer', split: 'Automatic splits', merge: 'Aut
 export function overviewPage(cluster, parameters) {
   return [
     summary(cluster),
+    cluster.slowness && slowPanel(cluster.slowness),
     figures(cluster),
     h('div.pair', offlineChart(cluster, parameters.span), latestRecovery(cluster)),
     racksPanel(cluster),
@@ -33,7 +35,7 @@ function figures({status, nodes, catalog}) {
     catalog &&
       share('Catalog members', catalog.members.filter(it => it.alive).length, catalog.members.length),
     share('Coordinators', up(withRole('coordinator')).length, withRole('coordinator').length),
-    figure('Requests', compact(sum(up(servers), it => it.requests_per_second)), 'a second'),
+    figure('Requests', compact(sum(up(servers), it => it.requests_per_second)), 'a second', href('top')),
     figure(
       'Operations',
       number(status.running_operations),

@@ -4,6 +4,7 @@ import {h} from './dom.js';
 import {SECOND, ago, bytes, count, duration, number, some, sum} from './format.js';
 import {live} from './live.js';
 import {pauses} from './model.js';
+import {slowWords} from './top.js';
 import {link, mark, meter, sentence} from './widgets.js';
 
 const MOST_ITEMS = 4;
@@ -29,6 +30,7 @@ export function verdict(cluster) {
   if (suspects.length > 0)
     return ['warning', `${count(suspects.length, 'server is', 'servers are')} not responding well`];
   if (loss) return ['warning', `${but} ${loss}`];
+  if (cluster.slowness) return ['warning', `${but} ${slowWords(cluster.slowness)}`];
   if (overview.stuck_operations > 0)
     return ['warning', `${but} ${count(overview.stuck_operations, 'operation is', 'operations are')} stuck`];
   if (catalog?.under_replicated > 0) return ['warning', `${but} some files lack a copy`];

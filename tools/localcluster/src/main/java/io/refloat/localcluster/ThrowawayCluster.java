@@ -81,6 +81,7 @@ public final class ThrowawayCluster implements AutoCloseable {
   private static void remove(LocalCluster cluster) throws IOException, InterruptedException {
     cluster.retire();
     Path folder = cluster.folder();
+    LocalCluster.killStrays(folder);
     for (Node node : cluster.layout().nodes()) {
       Ports.ofThisMachine().release(node.port(), folder);
       Ports.ofThisMachine().release(node.address().http().orElseThrow().port(), folder);

@@ -301,7 +301,7 @@ class MutualTlsTest {
           "ListOperations" ->
           MONITOR;
       case "WatchMap", "WatchMaps", "CheckReceipts", "Read", "Scan" -> READ_ONLY;
-      case "Write" -> READ_WRITE;
+      case "Write", "GetTime", "Submit", "Cancel" -> READ_WRITE;
       case "GetOverview" -> MONITOR;
       case "FindShards", "ListShardSizes", "CutShard" -> READ_ONLY;
       default -> ADMIN;

@@ -10,9 +10,12 @@ import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.refloat.environment.Environment;
+import io.refloat.protocol.HeldCall;
 import io.refloat.protocol.Network;
+import io.refloat.protocol.StandingStream;
 import io.refloat.protocol.relay.PingMessage;
 import io.refloat.protocol.relay.RelayGrpc;
+import io.refloat.protocol.sockets.FileDescriptors;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -44,6 +47,12 @@ final class PeerChannel implements AutoCloseable {
   private final ManagedChannel channel;
   private final @Nullable TunnelEnd tunnel;
   private final AtomicInteger openCalls = new AtomicInteger();
+  private final AtomicInteger heldCalls = new AtomicInteger();
+  private volatile long holdEndsNanos = System.nanoTime();
+
+  /** Whether a call has been answered since the last hold began. */
+  private volatile boolean mayHold;
+
   private volatile boolean called;
   private volatile boolean heard;
   private volatile long lastReconnectNanos = System.nanoTime();
@@ -98,11 +107,13 @@ final class PeerChannel implements AutoCloseable {
     return was;
   }
 
-  /** Whether any call has been open since this was last asked. */
-  boolean takeWanted() {
+  /** Whether any call has been open since this was last asked, but for one that is rightly held. */
+  boolean takeWanted(boolean evenIfHeld) {
     boolean was = called;
     called = false;
-    return was || openCalls.get() > 0;
+    return was
+        || openCalls.get() > 0
+        || (heldCalls.get() > 0 && (evenIfHeld || System.nanoTime() - holdEndsNanos > 0));
   }
 
   <Q, R> ClientCall<Q, R> newCall(MethodDescriptor<Q, R> method, CallOptions options) {
@@ -110,11 +121,30 @@ final class PeerChannel implements AutoCloseable {
     return new SimpleForwardingClientCall<>(channel.newCall(method, options)) {
       @Override
       public void start(Listener<R> listener, Metadata headers) {
-        called = true;
-        openCalls.incrementAndGet();
-        super.start(new Noting<>(listener), headers);
+        super.start(new Noting<>(listener, count(options)), headers);
       }
     };
+  }
+
+  /** Counts a call as open, until the result is run. */
+  private Runnable count(CallOptions options) {
+    Duration hold = options.getOption(HeldCall.FOR);
+    if (hold != null && mayHold) {
+      mayHold = false;
+      long now = System.nanoTime();
+      holdEndsNanos = now + Math.max(hold.toNanos(), holdEndsNanos - now);
+    }
+    if (hold == null || System.nanoTime() - holdEndsNanos > 0) {
+      called = true;
+    }
+    StandingStream stream = options.getOption(StandingStream.OPTION);
+    if (stream != null) {
+      stream.countCallsIn(openCalls);
+      return () -> {};
+    }
+    AtomicInteger count = hold == null ? openCalls : heldCalls;
+    count.incrementAndGet();
+    return count::decrementAndGet;
   }
 
   /** A ping is no call: it does not make the peer wanted. */
@@ -163,8 +193,9 @@ final class PeerChannel implements AutoCloseable {
         : status;
   }
 
-  private void reconnectIfDue() {
+  void reconnectIfDue() {
     if (cannotConnect()
+        && !FileDescriptors.haveRunOut()
         && System.nanoTime() - lastReconnectNanos
             > Environment.system().stretched(RECONNECT_EVERY).toNanos()) {
       lastReconnectNanos = System.nanoTime();
@@ -182,19 +213,23 @@ final class PeerChannel implements AutoCloseable {
   }
 
   private final class Noting<R> extends SimpleForwardingClientCallListener<R> {
-    Noting(ClientCall.Listener<R> listener) {
+    private final Runnable onEnd;
+
+    Noting(ClientCall.Listener<R> listener, Runnable onEnd) {
       super(listener);
+      this.onEnd = onEnd;
     }
 
     @Override
     public void onMessage(R message) {
       noteHeard();
+      mayHold = true;
       super.onMessage(message);
     }
 
     @Override
     public void onClose(Status status, Metadata trailers) {
-      openCalls.decrementAndGet();
+      onEnd.run();
       super.onClose(explained(status), trailers);
     }
   }

@@ -52,7 +52,9 @@ final class PeerPath extends Channel {
   }
 
   final Address address;
+  final SideTraffic side = new SideTraffic();
   private final PeerPaths paths;
+  private final PeerPaths.ChannelFactory channels;
   private volatile PeerChannel current;
 
   // Guarded by this.
@@ -71,10 +73,15 @@ final class PeerPath extends Channel {
   private long refusedTicks;
   private boolean closed;
 
-  PeerPath(Address address, PeerPaths paths) {
+  PeerPath(Address address, PeerPaths paths, PeerPaths.ChannelFactory channels) {
+    this.channels = channels;
     this.address = address;
     this.paths = paths;
-    current = paths.direct(address);
+    current = direct();
+  }
+
+  private PeerChannel direct() {
+    return new PeerChannel(channels.open(address, address), null);
   }
 
   @Override
@@ -98,7 +105,7 @@ final class PeerPath extends Channel {
 
   private synchronized PeerChannel afterTunnel() {
     if (current.isClosed() && !closed) {
-      current = paths.direct(address);
+      current = direct();
       silentTicks = TICKS_UNTIL_PING;
       pingedAtTicks = 0;
       searchedAtTicks = 0;
@@ -118,28 +125,27 @@ final class PeerPath extends Channel {
         && !current.cannotConnect();
   }
 
-  synchronized boolean isSilent() {
-    return silentTicks > 0;
-  }
-
   synchronized double slowness() {
     return slowness;
   }
 
-  void tick(double commonSlowness) {
+  /** Returns for how many ticks it has been silent, or 0 if this one does not count. */
+  int tick(double commonSlowness, boolean watchesHeldCalls) {
     PeerChannel channel = channel();
-    boolean wanted = channel.takeWanted();
+    boolean wanted = channel.takeWanted(watchesHeldCalls);
+    wanted |= side.takeSilent();
     boolean pingDue;
     boolean firstPing;
     boolean searchDue;
     boolean lasting;
     long signs;
+    int ticks;
     synchronized (this) {
       slowness *= SLOWNESS_KEPT;
       if (hasHeard(channel) || !wanted || isStillStarting(channel)) {
-        return;
+        return 0;
       }
-      silentTicks++;
+      ticks = ++silentTicks;
       signs = signsOfLife;
       unconnected |= channel.cannotConnect();
       double usualTicks = channel.cannotConnect() ? 0 : Math.max(slowness, commonSlowness);
@@ -153,17 +159,22 @@ final class PeerPath extends Channel {
       lasting = silentTicks >= TICKS_UNTIL_LASTING + TICKS_UNTIL_SEARCH * paths.ticksOfStarvation();
     }
     if (pingDue) {
-      CompletableFuture<Echo> sent = channel.ping(paths.timeouts.call());
-      synchronized (this) {
-        ping = sent;
-      }
-      if (firstPing && !channel.isRelayed()) {
-        Runnable watch = () -> paths.start("watch-cut", () -> reconnectAfterCut(channel, signs));
-        sent.thenRun(paths.environment.after(paths.roundTrips(), watch)::cancel);
-      }
+      sendPing(channel, signs, firstPing);
     }
     if (searchDue) {
       search(channel, signs, lasting);
+    }
+    return ticks;
+  }
+
+  private void sendPing(PeerChannel channel, long signs, boolean isFirst) {
+    CompletableFuture<Echo> sent = channel.ping(paths.timeouts.call());
+    synchronized (this) {
+      ping = sent;
+    }
+    if (isFirst && !channel.isRelayed()) {
+      Runnable watch = () -> paths.start("watch-cut", () -> reconnectAfterCut(channel, signs));
+      sent.thenRun(paths.environment.after(paths.roundTrips(), watch)::cancel);
     }
   }
 
@@ -177,7 +188,9 @@ final class PeerPath extends Channel {
   private synchronized boolean beginsSearch(double patience) {
     int gap =
         Math.max(TICKS_UNTIL_SEARCH, Math.min(searchedAtTicks / 2, MOST_TICKS_BETWEEN_SEARCHES));
-    if (silentTicks < searchedAtTicks + gap || silentTicks - pingedAtTicks < patience) {
+    if (silentTicks < searchedAtTicks + gap
+        || silentTicks - pingedAtTicks < patience
+        || !paths.searches.trySpend()) {
       return false;
     }
     searchedAtTicks = silentTicks;
@@ -192,6 +205,7 @@ final class PeerPath extends Channel {
         slowness = Math.max(slowness, silentTicks - pingedAtTicks);
       }
       signsOfLife++;
+      side.excuse();
       unconnected = false;
       silentTicks = 0;
       pingedAtTicks = 0;
@@ -210,7 +224,7 @@ final class PeerPath extends Channel {
       return;
     }
     CompletableFuture<Echo> overTheOld = old.ping(paths.timeouts.call());
-    PeerChannel fresh = paths.direct(address);
+    PeerChannel fresh = direct();
     if (fresh.ping(paths.timeouts.call()).join().cameBack()
         && !overTheOld.getNow(Echo.NONE).cameBack()
         && replace(old, fresh)) {
@@ -228,8 +242,7 @@ final class PeerPath extends Channel {
   private void search(PeerChannel silent, long signs, boolean lasting) {
     var question = PingMessage.newBuilder().setTarget(address.toString()).build();
     var first = new AtomicBoolean(true);
-    Runnable reconnect =
-        () -> attempt("a new connection", () -> paths.direct(address), silent, signs);
+    Runnable reconnect = () -> attempt("a new connection", this::direct, silent, signs);
     Consumer<PeerPath> ask =
         relay ->
             relay
@@ -298,7 +311,7 @@ final class PeerPath extends Channel {
 
   private void goBackOnceDirectWorks(PeerChannel tunnel) throws InterruptedException {
     while (isInUse(tunnel)) {
-      PeerChannel direct = paths.direct(address);
+      PeerChannel direct = direct();
       if (works(direct, TICKS_UNTIL_TRUSTED, tunnel) && replace(tunnel, direct)) {
         log.info("{} is reached directly again", address);
         tunnel.close();
@@ -319,6 +332,7 @@ final class PeerPath extends Channel {
         return false;
       }
     }
+    paths.searches.found();
     silent.close();
     return true;
   }
@@ -332,7 +346,7 @@ final class PeerPath extends Channel {
     silentTicks = 0;
     pingedAtTicks = 0;
     searchedAtTicks = 0;
-    paths.changes.increment();
+    paths.noteChanged(address);
     return true;
   }
 

@@ -13,8 +13,10 @@ import io.refloat.environment.Timeouts;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.Network.Opinion;
+import io.refloat.protocol.SecondPath;
 import io.refloat.protocol.paths.PeerChannel.Echo;
 import io.refloat.protocol.relay.PingMessage;
+import io.refloat.protocol.sockets.FileDescriptors;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,9 +46,10 @@ public final class PeerPaths implements AutoCloseable {
 
   final ChannelFactory channels;
   final Timeouts timeouts;
+  final SearchBudget searches = new SearchBudget();
   final Environment environment = Environment.system();
-  final Metrics.Counter changes;
 
+  private final Metrics.Counter changes;
   private final Runnable awaitOwnLoops;
   private final Map<Address, PeerPath> byAddress = new ConcurrentHashMap<>();
   private final Queue<PeerPath> oldestFirst = new ConcurrentLinkedQueue<>();
@@ -54,6 +57,7 @@ public final class PeerPaths implements AutoCloseable {
   private final RelayCandidates introductions = new RelayCandidates(environment);
   private final Metadata introduction = new Metadata();
   private final AtomicBoolean ticking = new AtomicBoolean();
+  private volatile Consumer<Address> onChange = peer -> {};
   private volatile boolean closed;
 
   /**
@@ -71,7 +75,12 @@ public final class PeerPaths implements AutoCloseable {
     metrics.gauge(
         "refloat_peers_relayed",
         "Peers that this node reaches only through another.",
-        () -> oldestFirst.stream().filter(PeerPath::isRelayed).count());
+        () ->
+            oldestFirst.stream()
+                .filter(PeerPath::isRelayed)
+                .map(it -> it.address)
+                .distinct()
+                .count());
     metrics.gauge(
         "refloat_relay_tunnels", "Tunnels that this node carries for others.", relay::tunnels);
   }
@@ -86,6 +95,60 @@ public final class PeerPaths implements AutoCloseable {
     return pathTo(peer)::noteHeard;
   }
 
+  /** For other connections to the peer, whose silence may mean that it needs another way. */
+  public SideTraffic sideTrafficTo(Address peer) {
+    return pathTo(peer).side;
+  }
+
+  /** {@code listener} is told of each peer whose connection is replaced, and must not block. */
+  public void whenWayChanges(Consumer<Address> listener) {
+    onChange = listener;
+  }
+
+  void noteChanged(Address peer) {
+    changes.increment();
+    onChange.accept(peer);
+  }
+
+  private final class Second implements SecondPath {
+    private final PeerPath path;
+
+    Second(PeerPath path) {
+      this.path = path;
+    }
+
+    @Override
+    public Channel channel() {
+      return path;
+    }
+
+    @Override
+    public void noteHeard() {
+      path.noteHeard();
+    }
+
+    @Override
+    public boolean isUsable() {
+      PeerChannel channel = path.channel();
+      if (!channel.cannotConnect()) {
+        return true;
+      }
+      channel.reconnectIfDue();
+      return false;
+    }
+
+    @Override
+    public void close() {
+      oldestFirst.remove(path);
+      path.close();
+    }
+  }
+
+  /** It is watched and mended like the first, and stays valid until this is closed. */
+  public SecondPath openSecond(Address peer, ChannelFactory itsChannels) {
+    return new Second(watched(add(peer, itsChannels)));
+  }
+
   /** Whether the peer is reached only through another. */
   public boolean isRelayed(Address peer) {
     PeerPath known = byAddress.get(peer);
@@ -93,13 +156,21 @@ public final class PeerPaths implements AutoCloseable {
   }
 
   private PeerPath pathTo(Address peer) {
-    PeerPath path = byAddress.computeIfAbsent(peer, this::add);
+    return watched(byAddress.computeIfAbsent(peer, it -> add(it, channels)));
+  }
+
+  private PeerPath watched(PeerPath path) {
     if (closed) {
       path.close();
     } else if (!ticking.get() && !ticking.getAndSet(true)) {
       environment.start("watch-paths", this::tickUntilClosed);
     }
     return path;
+  }
+
+  /** For a client, of which there may be thousands: see {@link SearchBudget}. */
+  public void searchSparingly() {
+    searches.apply();
   }
 
   /** See {@link Network#askOthersAbout}. */
@@ -175,8 +246,8 @@ public final class PeerPaths implements AutoCloseable {
                     }));
   }
 
-  private PeerPath add(Address peer) {
-    var path = new PeerPath(peer, this);
+  private PeerPath add(Address peer, ChannelFactory itsChannels) {
+    var path = new PeerPath(peer, this, itsChannels);
     oldestFirst.add(path);
     return path;
   }
@@ -210,13 +281,23 @@ public final class PeerPaths implements AutoCloseable {
 
   private void tickUntilClosed() {
     try {
+      int longestSilence = 0;
       while (!closed) {
-        environment.sleep(tick());
-        if (oldestFirst.stream().anyMatch(PeerPath::isSilent) && environment.slowdown() > 1) {
+        environment.sleep(environment.untilRound(tick()));
+        searches.tick();
+        if (FileDescriptors.haveRunOut()) {
+          continue; // every other way would need one too
+        }
+        // One tick of silence is only a call that has just left, as a quiet client often has.
+        boolean isInTrouble = longestSilence > 1;
+        if (isInTrouble || (longestSilence > 0 && environment.slowdown() > 1)) {
           awaitOwnLoops.run();
         }
         double common = Math.max(commonSlowness(), ticksOfStarvation());
-        oldestFirst.forEach(path -> path.tick(common));
+        longestSilence = 0;
+        for (PeerPath path : oldestFirst) {
+          longestSilence = Math.max(longestSilence, path.tick(common, isInTrouble));
+        }
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -253,7 +334,9 @@ public final class PeerPaths implements AutoCloseable {
     List<PeerPath> chosen = new ArrayList<>();
     while (!able.isEmpty() && chosen.size() < RELAYS_TRIED_AT_ONCE) {
       int among = chosen.isEmpty() ? Math.min(able.size(), FIRST_PEERS) : able.size();
-      chosen.add(able.remove(environment.random().nextInt(among)));
+      Address relay = able.get(environment.random().nextInt(among)).address;
+      able.removeIf(it -> it.address.equals(relay));
+      chosen.add(pathTo(relay)); // never a second path, which may be a slow one
     }
     return chosen;
   }

@@ -7,6 +7,7 @@ import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
+import io.refloat.environment.Environment;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.NameWatch;
 import io.refloat.protocol.paths.PeerChannel.Echo;
@@ -18,6 +19,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
@@ -26,14 +28,23 @@ final class RelayService {
   static final Metadata.Key<String> TARGET =
       Metadata.Key.of("refloat-tunnel-to", Metadata.ASCII_STRING_MARSHALLER);
 
+  /** A small part of the time for which a caller waits. */
+  private static final Duration REST_BETWEEN_PINGS = Duration.ofMillis(50);
+
   private final PeerPaths paths;
   private final RelayThreads tunnels;
   private final RelayThreads pings;
+  private final SharedPings shared;
 
   RelayService(PeerPaths paths) {
     this.paths = paths;
     tunnels = new RelayThreads("relay", paths);
     pings = new RelayThreads("pass-on-ping", paths);
+    shared =
+        new SharedPings(
+            target -> paths.pingDirectly(target, paths.prompt()),
+            REST_BETWEEN_PINGS,
+            Environment.system());
   }
 
   ServerServiceDefinition definition() {
@@ -71,7 +82,7 @@ final class RelayService {
 
   private void passOn(String target, CompletableFuture<Echo> echo) {
     try {
-      echo.complete(paths.pingDirectly(Address.parse(target), paths.prompt()));
+      echo.complete(shared.ask(Address.parse(target)));
     } finally {
       echo.complete(Echo.NONE);
     }

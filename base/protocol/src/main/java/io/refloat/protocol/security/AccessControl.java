@@ -35,12 +35,18 @@ public final class AccessControl extends ServerTransportFilter implements Server
 
   /** For whatever else checks a role. */
   public static Metrics.Counter deniedCounter(Metrics metrics) {
-    return metrics.counter("refloat_access_denied_total", "Calls that the caller's role forbids.");
+    return metrics.counter(
+        "refloat_access_denied_total", "Calls that the caller's role or grants forbid.");
   }
 
   /** Whose call this thread has just been handed. Without TLS nobody knows. */
   public static Optional<CertificateHolder> caller() {
     return Optional.ofNullable(CALLER.get());
+  }
+
+  /** For a network without TLS that stands in for one: hands over a call of {@code peer}. */
+  public static void handOverFrom(CertificateHolder peer, Runnable call) {
+    Context.current().withValue(CALLER, peer).run(call);
   }
 
   /** Whether that {@link #caller} may do all that a role may. Without TLS anybody may. */
@@ -55,6 +61,11 @@ public final class AccessControl extends ServerTransportFilter implements Server
         + (connection.get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR) instanceof InetSocketAddress from
             ? " at " + from.getHostString()
             : "");
+  }
+
+  /** The holder of a connection's certificate. */
+  public static Optional<CertificateHolder> peerOf(Attributes connection) {
+    return Optional.ofNullable(connection.get(PEER));
   }
 
   /** For a log: the holder of the certificate, if there is one, and the address. */

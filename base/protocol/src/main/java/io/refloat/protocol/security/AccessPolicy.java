@@ -8,7 +8,10 @@ import static java.util.Map.entry;
 
 import java.util.Map;
 
-/** Who may call what. A method that is not listed here is denied to everyone but nodes. */
+/**
+ * Who may call what. A method that is not listed here is denied to everyone but nodes. One that a
+ * role below admin may call must also heed the caller's {@link Rights}.
+ */
 public final class AccessPolicy {
   private static final Map<String, AccessRole> LEAST_ROLE =
       Map.ofEntries(
@@ -25,15 +28,18 @@ public final class AccessPolicy {
           entry("refloat.admin.Admin/WatchMap", READ_ONLY),
           entry("refloat.admin.Admin/WatchMaps", READ_ONLY),
           entry("refloat.admin.Admin/CheckReceipts", READ_ONLY),
-          entry("refloat.admin.Admin/GetTime", ADMIN),
-          entry("refloat.admin.Admin/Submit", ADMIN),
-          entry("refloat.admin.Admin/Cancel", ADMIN),
+          entry("refloat.admin.Admin/GetTime", READ_WRITE),
+          entry("refloat.admin.Admin/Submit", READ_WRITE),
+          entry("refloat.admin.Admin/Cancel", READ_WRITE),
+          entry("refloat.access.Access/GetStatus", ADMIN),
           entry("refloat.admin.Admin/Check", ADMIN),
-          entry("refloat.bulkload.Staging/Renew", ADMIN),
-          entry("refloat.bulkload.StagedFiles/Append", ADMIN),
+          entry("refloat.bulkload.Staging/Renew", READ_WRITE),
+          entry("refloat.bulkload.StagedFiles/Append", READ_WRITE),
           entry("refloat.admin.Admin/ListLosses", ADMIN),
+          entry("refloat.tenants.Tenants/GetRules", MONITOR),
           entry("refloat.inspection.Inspection/GetOverview", MONITOR),
           entry("refloat.inspection.Inspection/FindShards", READ_ONLY),
+          entry("refloat.usage.Usage/GetTop", MONITOR),
           entry("refloat.clock.ClientClocks/Compare", READ_ONLY),
           entry("refloat.data.Data/Read", READ_ONLY),
           entry("refloat.data.Data/ReadStream", READ_ONLY),
@@ -51,17 +57,17 @@ public final class AccessPolicy {
           entry("google.bigtable.v2.Bigtable/ReadModifyWriteRow", READ_WRITE),
           entry("google.bigtable.admin.v2.BigtableTableAdmin/GetTable", MONITOR),
           entry("google.bigtable.admin.v2.BigtableTableAdmin/ListTables", MONITOR),
-          entry("google.bigtable.admin.v2.BigtableTableAdmin/CreateTable", ADMIN),
-          entry("google.bigtable.admin.v2.BigtableTableAdmin/DeleteTable", ADMIN),
-          entry("google.bigtable.admin.v2.BigtableTableAdmin/DropRowRange", ADMIN),
-          entry("google.bigtable.admin.v2.BigtableTableAdmin/ModifyColumnFamilies", ADMIN),
+          entry("google.bigtable.admin.v2.BigtableTableAdmin/CreateTable", READ_WRITE),
+          entry("google.bigtable.admin.v2.BigtableTableAdmin/DeleteTable", READ_WRITE),
+          entry("google.bigtable.admin.v2.BigtableTableAdmin/DropRowRange", READ_WRITE),
+          entry("google.bigtable.admin.v2.BigtableTableAdmin/ModifyColumnFamilies", READ_WRITE),
           entry("google.bigtable.admin.v2.BigtableTableAdmin/GetBackup", MONITOR),
           entry("google.bigtable.admin.v2.BigtableTableAdmin/ListBackups", MONITOR),
           entry("google.longrunning.Operations/GetOperation", MONITOR),
-          entry("google.bigtable.admin.v2.BigtableTableAdmin/CreateBackup", ADMIN),
-          entry("google.bigtable.admin.v2.BigtableTableAdmin/UpdateBackup", ADMIN),
-          entry("google.bigtable.admin.v2.BigtableTableAdmin/DeleteBackup", ADMIN),
-          entry("google.bigtable.admin.v2.BigtableTableAdmin/RestoreTable", ADMIN),
+          entry("google.bigtable.admin.v2.BigtableTableAdmin/CreateBackup", READ_WRITE),
+          entry("google.bigtable.admin.v2.BigtableTableAdmin/UpdateBackup", READ_WRITE),
+          entry("google.bigtable.admin.v2.BigtableTableAdmin/DeleteBackup", READ_WRITE),
+          entry("google.bigtable.admin.v2.BigtableTableAdmin/RestoreTable", READ_WRITE),
           entry("refloat.relay.Relay/Ping", MONITOR),
           entry("refloat.relay.Relay/Tunnel", MONITOR),
           entry("refloat.files.CatalogAdmin/Locate", MONITOR),

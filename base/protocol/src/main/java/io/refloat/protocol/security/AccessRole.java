@@ -1,6 +1,8 @@
 package io.refloat.protocol.security;
 
+import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 
 /** What a certificate allows. Each role may do all that those before it may. */
 public enum AccessRole {
@@ -8,14 +10,27 @@ public enum AccessRole {
   MONITOR,
   READ_ONLY,
   READ_WRITE,
-  /** Also submits and cancels operations, and replaces members of the catalog. */
+  /** Needs no grant, submits and cancels any operation, and replaces members of the catalog. */
   ADMIN,
   /** Also touches shared storage, joins the cluster, and sends commands to servers. */
   NODE;
 
+  private static final List<AccessRole> ALL = List.of(values());
+
+  private final String label = name().toLowerCase(Locale.ROOT).replace('_', '-');
+
   /** As it is typed and shown. */
   public String label() {
-    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    return label;
+  }
+
+  public static Optional<AccessRole> labelled(String label) {
+    for (AccessRole role : ALL) {
+      if (role.label.equals(label)) {
+        return Optional.of(role);
+      }
+    }
+    return Optional.empty();
   }
 
   /**

@@ -67,6 +67,7 @@ public final class FileSender {
   private final Environment environment;
   private final Duration timeout;
   private final long load;
+  private final String caller;
   private final boolean inMillis;
   private final Supplier<List<Owner>> lookUp;
   private final AtomicLong sentBytes = new AtomicLong();
@@ -83,6 +84,7 @@ public final class FileSender {
       Environment environment,
       Duration timeout,
       long load,
+      String caller,
       boolean inMillis,
       Supplier<List<Owner>> lookUp) {
     this.inMillis = inMillis;
@@ -90,6 +92,7 @@ public final class FileSender {
     this.environment = environment;
     this.timeout = timeout;
     this.load = load;
+    this.caller = caller;
     this.lookUp = lookUp;
   }
 
@@ -247,6 +250,7 @@ public final class FileSender {
       var request =
           AppendCellsRequest.newBuilder()
               .setLoad(load)
+              .setCaller(caller)
               .setShardId(owner.shard())
               .setTakesTurns(true);
       var reply = CompletableFuture.completedFuture(AppendCellsReply.getDefaultInstance());

@@ -22,6 +22,9 @@ final class Attempt {
   /** Those of the earlier attempts. */
   final Troubles troubles;
 
+  /** Whether it adds to what its server must do: it is new, or follows a call that was lost. */
+  final boolean isOffer;
+
   /** It was sent with no time left, only because its caller had not shown that it still waits. */
   boolean wasUnwanted;
 
@@ -43,6 +46,12 @@ final class Attempt {
             : request.number;
     this.stamp = stamp;
     this.troubles = state.troubles();
+    isOffer = isNew() || state.copies().inDoubt();
+  }
+
+  /** Whether this is its request's first try, which nothing has held up so far. */
+  boolean isNew() {
+    return troubles.equals(Troubles.NONE);
   }
 
   Address server() {

@@ -16,8 +16,10 @@ final class CallPacer {
   private int unheardCalls;
   private long silentSinceNanos;
   private long lastDelayNanos;
+  private long lastSentNanos;
 
   void sent(long nowNanos) {
+    lastSentNanos = nowNanos;
     if (unheardCalls++ == 0) {
       silentSinceNanos = nowNanos;
     }
@@ -30,12 +32,15 @@ final class CallPacer {
     lastDelayNanos = nowNanos - sentNanos;
   }
 
-  /** The least time between two departures. */
-  long gapNanos(long nowNanos) {
+  /** How long the next departure must wait, unless a reply comes first. */
+  long waitNanos(long nowNanos) {
     if (unheardCalls < UNSPACED_CALLS) {
       return 0;
     }
-    long delay = Math.max(lastDelayNanos, nowNanos - silentSinceNanos);
-    return Math.min(Math.max(delay - PROMPT_NANOS, 0), LONGEST_GAP_NANOS);
+    // A call that was sent into a silence is followed by another only after the longest gap.
+    boolean isSilent = lastSentNanos - silentSinceNanos > PROMPT_NANOS;
+    long gap =
+        isSilent ? LONGEST_GAP_NANOS : Math.min(lastDelayNanos - PROMPT_NANOS, LONGEST_GAP_NANOS);
+    return gap - (nowNanos - lastSentNanos);
   }
 }

@@ -7,16 +7,21 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * A batcher's word to other threads that a lane will not leave before some time, unless a reply
- * comes or it grows to a whole batch. So they need not wake its thread to add to it.
+ * comes or it has gathered enough. So they need not wake its thread to add to it.
  */
 final class Gathering {
   final long untilNanos;
 
+  /** Whether a {@link Linger} holds it back, which a lull or a few more writes would end. */
+  final boolean lingers;
+
   private final SendQueue.Key lane;
+
   private final AtomicInteger items;
   private final AtomicLong bytes;
 
-  Gathering(SendQueue lane, long untilNanos) {
+  Gathering(SendQueue lane, long untilNanos, boolean lingers) {
+    this.lingers = lingers;
     this.lane = lane.key;
     this.untilNanos = untilNanos;
     items = new AtomicInteger(lane.queuedItems());
@@ -32,7 +37,9 @@ final class Gathering {
       }
       more += attempt.request.bytes;
     }
+    int all = items.addAndGet(attempts.size());
     return nowNanos - untilNanos < 0
-        && !LingerPolicy.isWorthwhile(items.addAndGet(attempts.size()), bytes.addAndGet(more));
+        && (!lingers || all < Linger.ENOUGH_WRITES)
+        && !LingerPolicy.isWorthwhile(all, bytes.addAndGet(more));
   }
 }

@@ -24,6 +24,8 @@ final class OutstandingRequests {
    */
   private static final long HIGHEST_SHARED_HORIZON = 1L << 61;
 
+  final ClosedLoops loops;
+
   private final long clientId;
   private final Environment environment;
   private final long maxBytes;
@@ -48,16 +50,12 @@ final class OutstandingRequests {
    * @param finishedBelow the lowest number that may still be sent
    * @param timesEmpty how often the client has had all its answers
    */
-  record Tally(int unanswered, int awaited, long finishedBelow, long timesEmpty) {
-    /** Those that are awaited count as one, since no wait would bring more from their callers. */
-    int countToPaceBy() {
-      return unanswered - awaited + Math.min(awaited, 1);
-    }
-  }
+  record Tally(int unawaited, long finishedBelow, long timesEmpty) {}
 
   OutstandingRequests(Environment environment, long maxBytes) {
     this.environment = environment;
     this.maxBytes = maxBytes;
+    loops = new ClosedLoops(environment.nanos());
     this.clientId = environment.secureRandom().nextLong();
     long wallMillis = Math.max(environment.wallMicros() / 1_000, 1);
     this.stampOffset = new AtomicLong(wallMillis - millis(environment.nanos()));
@@ -71,6 +69,9 @@ final class OutstandingRequests {
   void add(List<Request> requests, long nowNanos) {
     RequestState state = RequestState.first(millis(nowNanos) + stampOffset.get());
     synchronized (this) {
+      if (!requests.get(0).manner.isAwaited()) {
+        loops.asked(unanswered - awaited, nowNanos);
+      }
       for (Request request : requests) {
         if (!isClosed && bytes + request.bytes <= maxBytes) {
           request.number = nextNumber++;
@@ -87,7 +88,7 @@ final class OutstandingRequests {
           last = request;
           firstUnanswered = firstUnanswered == null ? request : firstUnanswered;
           unanswered++;
-          awaited += request.awaited ? 1 : 0;
+          awaited += request.manner.isAwaited() ? 1 : 0;
           bytes += request.bytes;
         }
       }
@@ -96,11 +97,14 @@ final class OutstandingRequests {
 
   /** They will not be sent again. Does nothing the second time. */
   synchronized void release(List<Request> requests) {
+    if (!requests.get(0).manner.isAwaited()) {
+      loops.answered(unanswered - awaited, environment.nanos());
+    }
     for (Request request : requests) {
       if (request.isCounted) {
         request.isCounted = false;
         timesEmpty += --unanswered == 0 ? 1 : 0;
-        awaited -= request.awaited ? 1 : 0;
+        awaited -= request.manner.isAwaited() ? 1 : 0;
         bytes -= request.bytes;
         while (firstUnanswered != null && !firstUnanswered.isCounted) {
           firstUnanswered = firstUnanswered.after;
@@ -161,21 +165,22 @@ final class OutstandingRequests {
 
   synchronized Tally tally() {
     long finishedBelow = firstUnanswered == null ? nextNumber : firstUnanswered.number;
-    return new Tally(unanswered, awaited, finishedBelow, timesEmpty);
+    return new Tally(unanswered - awaited, finishedBelow, timesEmpty);
   }
 
   RequestKind.Batch batchFor(
-      Address server, List<Attempt> attempts, Tally tally, Duration timeout) {
+      Address server, ServerBatcher.Call call, Tally tally, Duration timeout) {
     return new RequestKind.Batch(
         server,
         clientId,
         environment.machine(),
         environment.wallMicros(),
         tally.finishedBelow,
-        tally.unanswered,
+        call.isPatient(),
+        call.takeOffered(),
         environment.nanos(),
         timeout,
-        attempts);
+        call.attempts());
   }
 
   /** A stamp above {@code horizon}, as all later ones will be, unless no clock could explain it. */

@@ -6,6 +6,7 @@ import io.refloat.client.routing.RequestEvent.SetBack;
 import io.refloat.client.routing.Setback.Effect;
 import io.refloat.client.routing.Setback.Next;
 import io.refloat.protocol.data.Refusal;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Turns what a server said of an attempt into its request's next event, and tells the request's
@@ -13,8 +14,10 @@ import io.refloat.protocol.data.Refusal;
  */
 final class ReplyReader implements Setback.Lessons {
   private final Router router;
+  private final Rations rations;
 
-  ReplyReader(Router router) {
+  ReplyReader(Router router, Rations rations) {
+    this.rations = rations;
     this.router = router;
   }
 
@@ -32,8 +35,11 @@ final class ReplyReader implements Setback.Lessons {
     if (refusal.getReason() != Refusal.Reason.NOT_SERVING) {
       noteServing(attempt.request, turn);
     }
+    if (refusal.getLimit() == Refusal.Limit.RATE) {
+      attempt.lane().noteLimit(refusal.getMessage(), router.environment.nanos());
+    }
     if (refusal.getReason() == Refusal.Reason.REASON_UNSPECIFIED) {
-      router.overload.answered(attempt);
+      router.retries.answered();
       succeeded(attempt, answer.reply(), turn);
     } else {
       end(attempt, new SetBack(attempt, Setback.of(refusal, attempt, this)), turn);
@@ -86,5 +92,17 @@ final class ReplyReader implements Setback.Lessons {
   public boolean learnFamilies(Attempt attempt, Refusal refusal) {
     TablePin pin = attempt.request.pin;
     return pin != null && attempt.counts() && pin.learn(attempt, refusal);
+  }
+
+  @Override
+  public boolean mayRetryShed(Attempt attempt, Refusal refusal) {
+    Request request = attempt.request;
+    long now = router.environment.nanos();
+    router.queues.mayRefuseUntil(rations.heard(request, refusal, now));
+    long left = router.timeout.toNanos() - (now - request.beganNanos());
+    // With less left than it has to wait, a retry would turn a plain refusal into a doubt.
+    return left > 2 * TimeUnit.MILLISECONDS.toNanos(refusal.getRetryAfterMillis())
+        && request.manner != Manner.BULK
+        && router.retries.trySpend();
   }
 }

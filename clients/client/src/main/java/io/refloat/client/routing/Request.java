@@ -6,13 +6,17 @@ import io.refloat.environment.Callbacks;
 import io.refloat.protocol.Limits;
 import io.refloat.protocol.RemoteCaller;
 import io.refloat.protocol.ScanKeys;
+import io.refloat.protocol.access.OnBehalfOf;
 import io.refloat.protocol.data.Change;
+import io.refloat.protocol.data.Get;
 import io.refloat.protocol.data.Mutation;
-import io.refloat.protocol.data.Outcome;
 import io.refloat.protocol.data.Put;
 import io.refloat.protocol.data.ScanRequest;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,10 +33,11 @@ final class Request {
   final byte[] row;
   final Message body;
   final int bytes;
+  final Manner manner;
   final SendQueue.Key laneKey;
 
-  /** A scan's caller takes it before the request is submitted: see {@link #forgetAnswer}. */
-  volatile Promise<Message> result = new Promise<>();
+  /** Null once its caller has been told, who must therefore take it before it is submitted. */
+  private volatile @Nullable Promise<Message> result = new Promise<>();
 
   /** Changed only by a {@link Turn}, under this request's lock. */
   volatile RequestState state = UNADMITTED;
@@ -40,9 +45,6 @@ final class Request {
   // Set before any other thread sees it.
   long number;
   long admittedNanos;
-
-  /** Its caller sends no more until it has the answer. */
-  boolean awaited;
 
   /** Asked as each copy leaves. */
   RemoteCaller caller = RemoteCaller.PRESENT;
@@ -59,13 +61,18 @@ final class Request {
   @Nullable ShardMap waitsForMap;
   boolean waitsAtRoute;
 
-  /** For {@link OverloadGuess}: the shard of its latest attempt. */
-  @Nullable ShardRoute triedOn;
-
   /** When its last copy with a bound on its time on the way was made. */
   volatile long copiedNanos;
 
-  Request(RequestKind kind, String table, @Nullable TablePin pin, ByteString row, Message body) {
+  Request(
+      RequestKind kind,
+      String table,
+      @Nullable TablePin pin,
+      Manner manner,
+      OnBehalfOf behalf,
+      ByteString row,
+      Message body) {
+    this.manner = manner;
     this.pin = pin;
     this.kind = kind;
     this.table = table;
@@ -73,43 +80,59 @@ final class Request {
     this.body = body;
     this.bytes = body.getSerializedSize() + Limits.ITEM_OVERHEAD_BYTES;
     boolean readsRow = body instanceof Change change && readsRow(change);
-    this.laneKey = new SendQueue.Key(kind, table, readsRow, bytes >= Limits.BULKY_REQUEST_BYTES);
+    boolean isBulky = bytes >= Limits.BULKY_REQUEST_BYTES;
+    boolean isPatient = kind == RequestKind.WRITE && manner == Manner.PATIENT && !isBulky;
+    this.laneKey = new SendQueue.Key(kind, behalf, table, readsRow, isBulky, isPatient);
   }
 
-  static Request scan(String table, @Nullable TablePin pin, ScanRequest scan, long beganNanos) {
-    var request = new Request(RequestKind.SCAN, table, pin, ScanKeys.firstOf(scan), scan);
+  static Request scan(
+      String table,
+      @Nullable TablePin pin,
+      Manner manner,
+      OnBehalfOf behalf,
+      ScanRequest scan,
+      long beganNanos) {
+    var request =
+        new Request(RequestKind.SCAN, table, pin, manner, behalf, ScanKeys.firstOf(scan), scan);
     request.scanBeganNanos = beganNanos;
     return request;
   }
 
-  static List<Request> writes(String table, @Nullable TablePin pin, List<Change> changes) {
-    return changes.stream()
-        .map(each -> new Request(RequestKind.WRITE, table, pin, each.getRow(), each))
-        .toList();
+  static List<Request> writes(
+      String table,
+      @Nullable TablePin pin,
+      Manner manner,
+      OnBehalfOf behalf,
+      List<Change> changes) {
+    return mapped(
+        changes,
+        each -> new Request(RequestKind.WRITE, table, pin, manner, behalf, each.getRow(), each));
   }
 
-  static List<CompletableFuture<Outcome>> outcomesOf(List<Request> writes) {
-    return writes.stream().map(Request::<Outcome>answer).toList();
+  static List<Request> gets(
+      String table, @Nullable TablePin pin, Manner manner, OnBehalfOf behalf, List<Get> gets) {
+    return mapped(
+        gets,
+        each -> new Request(RequestKind.GET, table, pin, manner, behalf, each.getRow(), each));
+  }
+
+  static <M extends Message> List<CompletableFuture<M>> answersOf(List<Request> requests) {
+    return mapped(requests, Request::<M>answer);
+  }
+
+  /** Most lists have one item, for which a stream costs more than the rest of the request. */
+  static <A, B> List<B> mapped(List<A> items, Function<A, B> function) {
+    var results = new ArrayList<B>(items.size());
+    for (A item : items) {
+      results.add(function.apply(item));
+    }
+    return results;
   }
 
   /** {@code M} is what answers its kind. A future that did the cast would cost more. */
   @SuppressWarnings("unchecked")
   <M extends Message> CompletableFuture<M> answer() {
-    return (CompletableFuture<M>) result;
-  }
-
-  /** Runs an action at an event. Once all requests have ended, the event no longer holds them. */
-  static void unlessEnded(List<Request> requests, CompletableFuture<?> event, Runnable action) {
-    var ended = requests.stream().map(each -> each.result).toArray(CompletableFuture<?>[]::new);
-    Callbacks.whenDone(
-        event.runAfterEither(CompletableFuture.allOf(ended), () -> {}),
-        (either, failure) -> {
-          if (failure == null
-              && event.isDone()
-              && !requests.stream().allMatch(each -> each.result.isDone())) {
-            action.run();
-          }
-        });
+    return (CompletableFuture<M>) Objects.requireNonNull(result);
   }
 
   private static boolean readsRow(Change change) {
@@ -126,17 +149,29 @@ final class Request {
   }
 
   /**
-   * For when a scan's caller has been told. An earlier attempt may still be out, and keep this
-   * request for seconds, while nobody counts the memory of the rows in its answer any more.
+   * Gives its ending to its caller, and then keeps nothing of it. A call to an earlier owner, or
+   * one that has other requests, may hold it for seconds, when nobody counts the memory of its
+   * answer.
    */
-  synchronized void forgetAnswer() {
-    RequestState.Ending ending = state.ending();
-    if (ending != null && ending.answer() != null) {
-      Message nothing = ending.answer().getDefaultInstanceForType();
-      var told = new Promise<Message>();
-      told.succeed(nothing);
-      result = told;
-      state = state.ended(new RequestState.Ending(nothing, null));
+  void tellCaller() {
+    RequestState.Ending ending = Objects.requireNonNull(state.ending());
+    Promise<Message> untold = result;
+    if (untold != null) {
+      untold.settle(ending.answer(), ending.failure());
+      result = null;
+      synchronized (this) {
+        state = state.ended(RequestState.Ending.TOLD);
+      }
+    }
+  }
+
+  /** Runs {@code action} once its caller has been told. */
+  void whenTold(Runnable action) {
+    Promise<Message> untold = result;
+    if (untold == null) {
+      action.run();
+    } else {
+      Callbacks.whenDone(untold, (answer, failure) -> action.run());
     }
   }
 

@@ -47,7 +47,10 @@ sealed interface RequestEvent {
   /** An attempt that had left was refused or lost. */
   record SetBack(Attempt attempt, Setback setback) implements RequestEvent {}
 
-  /** With {@code retryAfter}, it is refused for overload before it was sent. */
+  /** Its server, or that server's queue, wants no more for now. */
+  record TurnedAway(Attempt attempt, Setback setback) implements RequestEvent {}
+
+  /** With {@code retryAfter}, it is refused for overload. */
   record GivenUp(Reason reason, String message, @Nullable Duration retryAfter)
       implements RequestEvent {
     GivenUp(Reason reason, String message) {

@@ -22,6 +22,7 @@ public final class RequestFailure extends CompletionException {
     STORAGE_FULL,
     TABLE_DISABLED,
     READ_ONLY,
+    PAUSED,
     OVERLOADED,
     FORGOTTEN,
     WRITES_LOST,

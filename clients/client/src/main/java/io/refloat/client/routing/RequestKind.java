@@ -3,8 +3,10 @@ package io.refloat.client.routing;
 import static io.refloat.protocol.Limits.CALL_TIMEOUT;
 import static io.refloat.protocol.Limits.LONGEST_TRANSFER;
 
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.Message;
+import io.refloat.environment.Feature;
 import io.refloat.environment.RetryPatience;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
@@ -14,6 +16,7 @@ import io.refloat.protocol.data.ClockReading;
 import io.refloat.protocol.data.DataGrpc;
 import io.refloat.protocol.data.Get;
 import io.refloat.protocol.data.Got;
+import io.refloat.protocol.data.Origin;
 import io.refloat.protocol.data.Outcome;
 import io.refloat.protocol.data.Progress;
 import io.refloat.protocol.data.ReadReply;
@@ -65,6 +68,8 @@ enum RequestKind {
   /**
    * Attempts that travel together, and what the client says of itself with them.
    *
+   * @param isPatient whether its server may leave it for the next beat
+   * @param offered see {@code Origin}
    * @param timeout of each request, from when it began
    */
   record Batch(
@@ -73,7 +78,8 @@ enum RequestKind {
       long machine,
       long wallMicros,
       long finishedBelow,
-      int outstanding,
+      boolean isPatient,
+      int offered,
       long nowNanos,
       Duration timeout,
       List<Attempt> attempts) {
@@ -84,6 +90,19 @@ enum RequestKind {
         nanos = Math.max(nanos, timeout.toNanos() - (nowNanos - attempt.request.beganNanos()));
       }
       return Duration.ofNanos(Math.min(nanos, LONGEST_TRANSFER.toNanos()));
+    }
+
+    /** Adds what its requests have been through to what the client always says of itself. */
+    Origin.Builder originWith(Origin client) {
+      Origin.Builder origin = client.toBuilder().setOffered(offered);
+      origin.setOnBehalfOf(attempts.get(0).request.laneKey.behalf());
+      boolean isBulk = true;
+      for (Attempt attempt : attempts) {
+        isBulk &= attempt.request.manner == Manner.BULK;
+        long millis = TimeUnit.NANOSECONDS.toMillis(nowNanos - attempt.request.admittedNanos);
+        origin.addWaited(attempt.troubles.hasDetoured() ? 0 : Ints.saturatedCast(1 + millis));
+      }
+      return origin.setBulk(isBulk);
     }
 
     int microsSince(long nanos) {
@@ -105,27 +124,27 @@ enum RequestKind {
   /**
    * A reply, or one part of it.
    *
-   * @param nextAppendNanos from a server that gathers writes, how soon it appends; otherwise zero
    * @param clock the server's, if a write asked for it
    * @param timeMicros the cluster's time, or zero
    */
   record Reply(
-      List<Answer> answers,
-      Progress progress,
-      long nextAppendNanos,
-      Optional<ClockReading> clock,
-      long timeMicros) {
-    Reply(List<Answer> answers, Progress progress, long nextAppendNanos) {
-      this(answers, progress, nextAppendNanos, Optional.empty(), 0);
+      List<Answer> answers, Progress progress, Optional<ClockReading> clock, long timeMicros) {
+    Reply(List<Answer> answers, Progress progress) {
+      this(answers, progress, Optional.empty(), 0);
     }
   }
 
-  CompletableFuture<Reply> send(Network network, Batch batch, ServerClockReadings clocks) {
+  CompletableFuture<Reply> send(
+      Network network, Batch batch, ServerClockReadings clocks, Origin client) {
+    Origin.Builder origin = batch.originWith(client);
     Message request =
         switch (this) {
-          case WRITE -> write(batch, clocks);
-          case GET -> read(batch);
-          case SCAN -> scan(batch);
+          case WRITE -> write(batch, clocks).setOrigin(origin).build();
+          case GET -> read(batch).setOrigin(origin).build();
+          case SCAN ->
+              network.version().allows(Feature.SCAN_ORIGINS)
+                  ? scan(batch).setOrigin(origin).build()
+                  : scan(batch).build();
         };
     return call(network, batch.server(), request, batch.longestCall());
   }
@@ -161,7 +180,7 @@ enum RequestKind {
     };
   }
 
-  private static WriteRequest write(Batch batch, ServerClockReadings clocks) {
+  private static WriteRequest.Builder write(Batch batch, ServerClockReadings clocks) {
     var request =
         WriteRequest.newBuilder()
             .setLearnsFamilies(true)
@@ -170,11 +189,10 @@ enum RequestKind {
             .setWallMicros(batch.wallMicros())
             .setFinishedBelow(batch.finishedBelow())
             .setAcceptsParts(true)
-            .setOutstanding(batch.outstanding());
+            .setPatient(batch.isPatient());
     clocks.showTimeIn(request);
     // A change with a timeout of its own has a caller who may write again once that has passed.
-    if (batch.attempts().stream()
-        .anyMatch(it -> ((Change) it.request.body).getTimeoutMillis() > 0)) {
+    if (Iterables.any(batch.attempts(), it -> ((Change) it.request.body).getTimeoutMillis() > 0)) {
       request.setSentAt(clocks.at(batch.server(), batch.nowNanos()));
       request.setMostTransitMillis(allowTransit(batch));
     }
@@ -194,7 +212,7 @@ enum RequestKind {
       }
       request.addChanges(change);
     }
-    return request.build();
+    return request;
   }
 
   /**
@@ -223,22 +241,21 @@ enum RequestKind {
     return new Reply(
         answers(reply.getOutcomesList(), Outcome::getRefusal),
         reply.getProgress(),
-        TimeUnit.MICROSECONDS.toNanos(reply.getNextAppendMicros()),
         reply.hasNow() ? Optional.of(reply.getNow()) : Optional.empty(),
         reply.getTimeMicros());
   }
 
   private static Reply replyOf(ReadReply reply) {
-    return new Reply(answers(reply.getResultsList(), Got::getRefusal), reply.getProgress(), 0);
+    return new Reply(answers(reply.getResultsList(), Got::getRefusal), reply.getProgress());
   }
 
   private static Reply replyOf(ScanReply reply) {
     boolean ready = reply.getProgress().getTicket() == 0;
     List<Answer> page = ready ? List.of(new Answer(reply.getRefusal(), reply)) : List.of();
-    return new Reply(page, reply.getProgress(), 0);
+    return new Reply(page, reply.getProgress());
   }
 
-  private static ReadRequest read(Batch batch) {
+  private static ReadRequest.Builder read(Batch batch) {
     var request = ReadRequest.newBuilder().setAcceptsParts(true).setLearnsFamilies(true);
     for (Attempt attempt : batch.attempts()) {
       Get.Builder get =
@@ -249,10 +266,10 @@ enum RequestKind {
       attempt.putFamilies(get::setFamilySet, get::setDroppedFamilies);
       request.addGets(get);
     }
-    return request.build();
+    return request;
   }
 
-  private static ScanRequest scan(Batch batch) {
+  private static ScanRequest.Builder scan(Batch batch) {
     Attempt only = batch.attempts().get(0);
     ScanRequest.Builder scan =
         ((ScanRequest) only.request.body)
@@ -263,11 +280,11 @@ enum RequestKind {
                 .setAcceptsParts(true)
                 .setTimeoutMillis(batch.timeoutMillis(only));
     only.putFamilies(scan::setFamilySet, scan::setDroppedFamilies);
-    return scan.build();
+    return scan;
   }
 
   private static <M extends Message> List<Answer> answers(
       List<M> replies, Function<M, Refusal> refusalOf) {
-    return replies.stream().map(reply -> new Answer(refusalOf.apply(reply), reply)).toList();
+    return Request.mapped(replies, reply -> new Answer(refusalOf.apply(reply), reply));
   }
 }

@@ -10,6 +10,7 @@ import io.refloat.client.routing.RequestEvent.Located;
 import io.refloat.client.routing.RequestEvent.PauseOver;
 import io.refloat.client.routing.RequestEvent.Plain;
 import io.refloat.client.routing.RequestEvent.SetBack;
+import io.refloat.client.routing.RequestEvent.TurnedAway;
 import io.refloat.client.routing.RequestFailure.Reason;
 import io.refloat.client.routing.RequestState.Ending;
 import io.refloat.client.routing.RequestState.Phase;
@@ -90,6 +91,10 @@ final class RequestMachine {
     } else if (event instanceof SetBack it) {
       RequestState heard = heard(state, it.setback().effect());
       return state.reliesOn(it.attempt()) ? setBack(request, heard, it) : stay(heard);
+    } else if (event instanceof TurnedAway it) {
+      return state.reliesOn(it.attempt())
+          ? setBack(request, state, new SetBack(it.attempt(), it.setback()))
+          : stay(state);
     } else if (event instanceof HeldBack held) {
       return stay(unrouted(state, held.trouble()));
     } else if (event instanceof ChosenAsScout scout) {
@@ -109,7 +114,8 @@ final class RequestMachine {
       case ROUTE -> new Step(state, Action.LOCATE);
       case NO_ROUTE -> stay(state.attempt() == null ? unrouted(state, NO_MAP) : state);
       case ABANDON -> abandoned(request, state.in(Phase.ABANDONED, state.troubles()));
-      case START_OVER -> new Step(state.in(Phase.UNROUTED, state.troubles()), Action.LOCATE);
+      case START_OVER ->
+          new Step(state.in(Phase.UNROUTED, state.troubles().detoured()), Action.LOCATE);
     };
   }
 
@@ -148,7 +154,11 @@ final class RequestMachine {
       return fail(request, there, new GivenUp(Reason.WRITES_LOST, found.loss()));
     }
     return switch (found.fit()) {
-      case ALLOWED -> new Step(there.in(Phase.UNROUTED, there.troubles()), Action.ASK_SHARD);
+      case ALLOWED -> {
+        boolean hasMoved = before != null && !before.equals(route);
+        Troubles troubles = hasMoved ? there.troubles().detoured() : there.troubles();
+        yield new Step(there.in(Phase.UNROUTED, troubles), Action.ASK_SHARD);
+      }
       case MAP_IS_OLDER -> new Step(unrouted(there, NO_MAP), Action.AWAIT_NEWS);
       case TABLE_IS_GONE -> fail(request, there, dropped(request));
     };
@@ -181,7 +191,7 @@ final class RequestMachine {
               request,
               state,
               new GivenUp(Objects.requireNonNull(setback.reason()), setback.message()));
-      case RETRY_AT_ONCE -> new Step(unrouted, Action.LOCATE);
+      case RETRY_AT_ONCE, AWAIT_SERVER -> new Step(unrouted, Action.LOCATE);
       case BACK_OFF -> pause(state, troubles, Action.PAUSE, hint);
       case ASK_CALLER -> pause(state, troubles, Action.PAUSE_AND_ASK_CALLER, hint);
       // Were it to back off alone, newer requests would pass it, the more the longer it had waited.
@@ -194,6 +204,10 @@ final class RequestMachine {
           event.attempt().route.equals(state.route())
               ? new Step(unrouted, Action.REPORT_SHARD, hint)
               : new Step(unrouted, Action.LOCATE);
+      case SHED ->
+          request.manner == Manner.BULK || mayHaveApplied(request, state)
+              ? pause(state, troubles, Action.PAUSE, hint)
+              : fail(request, state, new GivenUp(Reason.OVERLOADED, setback.message(), hint));
       case STAMP_ANEW -> stampedAnew(request, state, troubles, setback);
     };
   }

@@ -59,16 +59,25 @@ record RequestState(
    * @param pauses how often it has backed off since its shard last changed
    * @param timesHeldUp how often it was refused for its time on the way
    * @param timesBehind how often it showed a clock that was far behind the cluster's time
+   * @param hasDetoured whether it has waited for anything but its turn at its present server. Its
+   *     age then says nothing of that server's load
    */
-  record Troubles(@Nullable String last, int pauses, int timesHeldUp, int timesBehind) {
-    static final Troubles NONE = new Troubles(null, 0, 0, 0);
+  record Troubles(
+      @Nullable String last, int pauses, int timesHeldUp, int timesBehind, boolean hasDetoured) {
+    static final Troubles NONE = new Troubles(null, 0, 0, 0, false);
+
+    Troubles detoured() {
+      return hasDetoured ? this : new Troubles(last, pauses, timesHeldUp, timesBehind, true);
+    }
 
     Troubles saying(String trouble) {
-      return new Troubles(trouble, pauses, timesHeldUp, timesBehind);
+      return new Troubles(trouble, pauses, timesHeldUp, timesBehind, true);
     }
 
     Troubles withPauses(int count) {
-      return count == pauses ? this : new Troubles(last, count, timesHeldUp, timesBehind);
+      return count == pauses
+          ? this
+          : new Troubles(last, count, timesHeldUp, timesBehind, hasDetoured);
     }
 
     Troubles plus(Setback setback) {
@@ -76,12 +85,15 @@ record RequestState(
           setback.message(),
           pauses,
           timesHeldUp + (setback.fault() == Setback.Fault.HELD_UP ? 1 : 0),
-          timesBehind + (setback.fault() == Setback.Fault.CLOCK_BEHIND ? 1 : 0));
+          timesBehind + (setback.fault() == Setback.Fault.CLOCK_BEHIND ? 1 : 0),
+          hasDetoured || !setback.keepsItsTurn());
     }
   }
 
-  /** One of the two. */
-  record Ending(@Nullable Message answer, @Nullable RequestFailure failure) {}
+  /** One of the two, until its caller has it. */
+  record Ending(@Nullable Message answer, @Nullable RequestFailure failure) {
+    static final Ending TOLD = new Ending(null, null);
+  }
 
   static RequestState first(long stamp) {
     return new RequestState(Phase.UNROUTED, null, null, stamp, Copies.NONE, Troubles.NONE, null);

@@ -15,6 +15,11 @@ final class RouteIndex {
       new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
   private final Map<Long, Slot> byId = new HashMap<>();
 
+  /** Goes out of date as shards split and merge. The rows of those take the slow way. */
+  private volatile SortedStarts<Slot> flat = new SortedStarts<>(Map.of());
+
+  private int slotsSinceFlattened;
+
   /** A shard's place in both indexes, so that a new owner costs no search by key. */
   static final class Slot {
     private volatile ShardRoute route;
@@ -41,8 +46,18 @@ final class RouteIndex {
   }
 
   @Nullable ShardRoute atOrBelow(byte[] row) {
+    Slot likely = flat.atOrBelow(row);
+    ShardRoute route = likely == null ? null : likely.route;
+    if (route != null && !route.isReplaced() && route.endsAfter(row)) {
+      return route;
+    }
     Map.Entry<byte[], Slot> entry = byStart.floorEntry(row);
     return entry == null ? null : entry.getValue().route;
+  }
+
+  int startsWithin(byte[] start, byte[] end) {
+    NavigableMap<byte[], Slot> later = byStart.tailMap(start, false);
+    return (end.length == 0 ? later : later.headMap(end, false)).size();
   }
 
   @Nullable Slot slotOf(long shardId) {
@@ -71,6 +86,15 @@ final class RouteIndex {
       var slot = new Slot(route);
       byStart.put(route.start, slot);
       byId.put(route.shardId, slot);
+      slotsSinceFlattened++;
+    }
+  }
+
+  /** Called after an update, and under no lock. It takes a few steps for each new shard. */
+  void flattenIfDue() {
+    if (slotsSinceFlattened > byId.size() / 32) {
+      slotsSinceFlattened = 0;
+      flat = new SortedStarts<>(byStart);
     }
   }
 

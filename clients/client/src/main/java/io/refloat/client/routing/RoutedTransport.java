@@ -3,13 +3,13 @@ package io.refloat.client.routing;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.RemoteCaller;
 import io.refloat.protocol.RowTransport;
+import io.refloat.protocol.access.OnBehalfOf;
 import io.refloat.protocol.data.Change;
 import io.refloat.protocol.data.Get;
 import io.refloat.protocol.data.Got;
 import io.refloat.protocol.data.Outcome;
 import io.refloat.protocol.data.ScanReply;
 import io.refloat.protocol.data.ScanRequest;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -26,7 +26,8 @@ record RoutedTransport(
     Environment environment,
     Map<Long, KnownFamilies> families,
     @Nullable TablePin pin,
-    boolean isAwaited)
+    Manner manner,
+    OnBehalfOf behalf)
     implements RowTransport {
   /** Work that is part of other work shares its pin. */
   @Override
@@ -34,7 +35,7 @@ record RoutedTransport(
     return pin != null && tableId == 0
         ? this
         : new RoutedTransport(
-            router, environment, families, new TablePin(tableId, families), isAwaited);
+            router, environment, families, new TablePin(tableId, families), manner, behalf);
   }
 
   @Override
@@ -45,7 +46,7 @@ record RoutedTransport(
   @Override
   public RowTransport resuming(Pin begun) {
     return new RoutedTransport(
-        router, environment, families, new TablePin(begun, families), isAwaited);
+        router, environment, families, new TablePin(begun, families), manner, behalf);
   }
 
   @Override
@@ -57,28 +58,49 @@ record RoutedTransport(
 
   @Override
   public RowTransport awaited() {
-    return new RoutedTransport(router, environment, families, pin, true);
+    return manner.isAwaited()
+        ? this
+        : new RoutedTransport(router, environment, families, pin, Manner.AWAITED, behalf);
+  }
+
+  @Override
+  public void noteBlockedCaller() {
+    if (manner == Manner.PATIENT) {
+      router.outstanding.loops.blocked(environment.nanos());
+    }
+  }
+
+  @Override
+  public RowTransport inBulk() {
+    return new RoutedTransport(router, environment, families, pin, Manner.BULK, behalf);
+  }
+
+  @Override
+  public RowTransport onBehalfOf(OnBehalfOf caller) {
+    return new RoutedTransport(router, environment, families, pin, manner, caller);
   }
 
   @Override
   public List<CompletableFuture<Outcome>> write(String table, List<Change> changes) {
-    List<Request> requests = Request.writes(table, pin, changes);
-    router.submit(marked(requests));
-    return Request.outcomesOf(requests);
+    return router.submit(Request.writes(table, pin, mannerNow(), behalf, changes));
   }
 
   @Override
   public List<CompletableFuture<Outcome>> write(
       String table, List<Change> changes, CompletableFuture<?> abandoned, RemoteCaller caller) {
-    List<Request> requests = Request.writes(table, pin, changes);
+    List<Request> requests = Request.writes(table, pin, mannerNow(), behalf, changes);
     requests.forEach(request -> request.caller = caller);
-    router.submit(marked(requests), abandoned);
-    return Request.outcomesOf(requests);
+    return router.submit(requests, abandoned);
   }
 
   @Override
   public CompletableFuture<Got> get(String table, Get get) {
     return getAll(table, List.of(get)).get(0);
+  }
+
+  @Override
+  public int knownShardsIn(String table, byte[] start, byte[] end) {
+    return router.maps.shardsIn(table, start, end);
   }
 
   @Override
@@ -88,10 +110,7 @@ record RoutedTransport(
 
   @Override
   public List<CompletableFuture<Got>> getAll(String table, List<Get> gets) {
-    var requests = new ArrayList<Request>(gets.size());
-    gets.forEach(get -> requests.add(new Request(RequestKind.GET, table, pin, get.getRow(), get)));
-    router.submit(marked(requests));
-    return requests.stream().map(Request::<Got>answer).toList();
+    return router.submit(Request.gets(table, pin, manner, behalf, gets));
   }
 
   @Override
@@ -102,7 +121,10 @@ record RoutedTransport(
   @Override
   public Scans scansWithOneTimeout(String table) {
     long now = environment.nanos();
-    return scan -> submit(Request.scan(table, pin, scan, now));
+    return scan ->
+        router
+            .<ScanReply>submit(List.of(Request.scan(table, pin, manner, behalf, scan, now)))
+            .get(0);
   }
 
   @Override
@@ -111,16 +133,9 @@ record RoutedTransport(
     return environment.awaitUnlessLost(answer, router.timeout);
   }
 
-  private CompletableFuture<ScanReply> submit(Request request) {
-    CompletableFuture<ScanReply> page = request.answer(); // first, since the request lets go of it
-    router.submit(marked(List.of(request)));
-    return page;
-  }
-
-  private List<Request> marked(List<Request> requests) {
-    for (Request request : requests) {
-      request.awaited = isAwaited;
-    }
-    return requests;
+  private Manner mannerNow() {
+    return manner == Manner.PATIENT && router.outstanding.loops.areLikely(environment.nanos())
+        ? Manner.LOOPING
+        : manner;
   }
 }

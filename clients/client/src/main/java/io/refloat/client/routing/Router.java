@@ -1,13 +1,17 @@
 package io.refloat.client.routing;
 
+import com.google.protobuf.Message;
 import io.refloat.client.routing.RequestEvent.GivenUp;
 import io.refloat.client.routing.RequestEvent.Plain;
 import io.refloat.client.routing.RequestFailure.Reason;
+import io.refloat.environment.Callbacks;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.ActiveCoordinator;
 import io.refloat.protocol.Limits;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.RowTransport;
+import io.refloat.protocol.data.Origin;
+import io.refloat.protocol.security.Proxies;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -32,7 +36,7 @@ public final class Router implements AutoCloseable {
   final ShardMaps maps;
   final ServerQueues queues;
   final ServerCalls calls;
-  final OverloadGuess overload;
+  final RetryBudget retries = new RetryBudget();
   final Watchdog watchdog;
 
   private final ClockComparisons clocks;
@@ -43,17 +47,18 @@ public final class Router implements AutoCloseable {
       Network network,
       Environment environment,
       Duration timeout,
-      long maxOutstandingBytes) {
+      long maxOutstandingBytes,
+      Origin origin) {
     this.environment = environment;
     this.timeout = timeout;
     this.maxOutstandingBytes = maxOutstandingBytes;
     outstanding = new OutstandingRequests(environment, maxOutstandingBytes);
     clocks = new ClockComparisons(coordinator, network, environment, outstanding.clientId());
     receipts = new Receipts(coordinator, environment);
-    calls = new ServerCalls(network, environment, clocks, receipts);
+    calls = new ServerCalls(network, environment, clocks, receipts, origin);
     maps = new ShardMaps(this, new MapWatches(coordinator, environment, clocks, receipts));
     queues = new ServerQueues(this, network);
-    overload = new OverloadGuess(timeout, maps);
+
     watchdog = new Watchdog(this, coordinator);
   }
 
@@ -62,7 +67,8 @@ public final class Router implements AutoCloseable {
   }
 
   public RowTransport transport() {
-    return new RoutedTransport(this, environment, maps.families, null, false);
+    return new RoutedTransport(
+        this, environment, maps.families, null, Manner.PATIENT, Proxies.ITSELF);
   }
 
   /** See {@code RefloatClient.showCallersClock}. */
@@ -81,20 +87,32 @@ public final class Router implements AutoCloseable {
   }
 
   /** Sends the requests no more once {@code abandoned} is complete. */
-  void submit(List<Request> requests, CompletableFuture<?> abandoned) {
+  <M extends Message> List<CompletableFuture<M>> submit(
+      List<Request> requests, CompletableFuture<?> abandoned) {
     if (abandoned.isDone()) {
       var unsent = new RequestFailure(Reason.CLOSED, RequestMachine.ABANDONED, false, null);
-      requests.forEach(each -> each.result.settle(null, unsent));
-    } else {
-      submit(requests);
-      Request.unlessEnded(requests, abandoned, () -> inTurn(turn -> abandon(requests, turn)));
+      List<CompletableFuture<M>> answers = Request.answersOf(requests);
+      answers.forEach(answer -> ((Promise<M>) answer).settle(null, unsent));
+      return answers;
     }
+    List<CompletableFuture<M>> answers = submit(requests);
+    // Once all have ended, the event no longer holds them.
+    var allEnded = CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new));
+    Callbacks.whenDone(
+        abandoned.runAfterEither(allEnded, () -> {}),
+        (either, failure) -> {
+          if (failure == null && abandoned.isDone() && !allEnded.isDone()) {
+            inTurn(turn -> abandon(requests, turn));
+          }
+        });
+    return answers;
   }
 
   /** The caller's thread takes its own requests as far as their servers' queues, and no others. */
-  void submit(List<Request> requests) {
+  <M extends Message> List<CompletableFuture<M>> submit(List<Request> requests) {
+    List<CompletableFuture<M>> answers = Request.answersOf(requests);
     if (requests.isEmpty()) {
-      return;
+      return answers;
     }
     long now = environment.nanos();
     inCallersTurn(
@@ -105,6 +123,7 @@ public final class Router implements AutoCloseable {
           watchdog.watch(now);
           requests.forEach(request -> begin(request, now, turn));
         });
+    return answers;
   }
 
   private void begin(Request request, long now, Turn turn) {
@@ -134,7 +153,7 @@ public final class Router implements AutoCloseable {
   }
 
   /** Refuses a request that has not been sent, and says how long the backlog before it is. */
-  static GivenUp shed(String why, long backlogNanos) {
+  private static GivenUp shed(String why, long backlogNanos) {
     Duration hint = Duration.ofNanos(Math.max(backlogNanos, TICK.toNanos()));
     return new GivenUp(Reason.OVERLOADED, why, hint);
   }

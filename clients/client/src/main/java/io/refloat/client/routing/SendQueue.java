@@ -1,6 +1,8 @@
 package io.refloat.client.routing;
 
 import io.refloat.protocol.LingerPolicy;
+import io.refloat.protocol.access.OnBehalfOf;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -13,17 +15,26 @@ final class SendQueue {
   /**
    * What may wait for different reasons has a lane of its own: one table's backlog holds up no
    * other table, and neither changes that wait for their rows nor bulky ones that wait for room
-   * hold up a put.
+   * hold up a put. Nor does a write that may wait for its server's beat hold up one that may not. A
+   * call has one caller, so each of a gateway's has its own lanes.
    */
-  record Key(RequestKind kind, String table, boolean readsRow, boolean bulky) {}
+  record Key(
+      RequestKind kind,
+      OnBehalfOf behalf,
+      String table,
+      boolean readsRow,
+      boolean bulky,
+      boolean patient) {}
 
   static final int FULL_BATCH_BYTES = 2 << 20;
 
+  private static final long LIMIT_LASTS_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private record Limited(String why, long sinceNanos) {}
+
   final Key key;
 
-  // For OverloadGuess.
-  final OverloadDetector estimate = new OverloadDetector();
-  @Nullable PeakThroughput load;
+  private volatile @Nullable Limited limited;
 
   /** Oldest first, so that a request that was refused does not lose its place. */
   private final AttemptQueue queue = new AttemptQueue();
@@ -41,6 +52,9 @@ final class SendQueue {
 
   private long lastSentNanos;
 
+  /** Since the last call told the server of them. */
+  private int offered;
+
   SendQueue(Key key) {
     this.key = key;
   }
@@ -48,6 +62,7 @@ final class SendQueue {
   void add(Attempt attempt) {
     attempt.lane = this;
     queue.add(attempt);
+    offered += attempt.isOffer ? 1 : 0;
     queuedBytes += attempt.request.bytes;
   }
 
@@ -64,11 +79,7 @@ final class SendQueue {
   }
 
   boolean isIdle() {
-    return backlog() == 0;
-  }
-
-  int backlog() {
-    return queue.size() + unanswered;
+    return queue.isEmpty() && unanswered == 0;
   }
 
   /** Drops the attempts at its head on which nobody relies any more. */
@@ -87,10 +98,10 @@ final class SendQueue {
     queue.addAllTo(attempts);
   }
 
-  /** Whether the server has room for more, and has asked for no pause. */
-  boolean isWanted(long nowNanos) {
+  /** What is left of the pause that the server has asked for. */
+  long heldBackNanos(long nowNanos) {
     heldBack &= nowNanos - heldBackUntilNanos < 0;
-    return !heldBack && hasRoom();
+    return heldBack ? heldBackUntilNanos - nowNanos : 0;
   }
 
   boolean isWorthwhile() {
@@ -121,11 +132,16 @@ final class SendQueue {
    * Adds to a call that holds so many bytes, and returns how many it holds then. If it has added
    * any, the call counts here until {@link #callHeardOf}.
    */
-  long fill(ServerBatcher.Call call, long callBytes, long nowNanos, Predicate<Attempt> leaves) {
+  long fill(
+      ServerBatcher.Call call,
+      int mostItems,
+      long callBytes,
+      long nowNanos,
+      Predicate<Attempt> leaves) {
     List<Attempt> batch = call.attempts();
     long bytes = callBytes;
     while (!queue.isEmpty()
-        && batch.size() < key.kind().maxBatch
+        && batch.size() < mostItems
         // A server may refuse a call for its size, and a full batch is within what any allows.
         && (batch.isEmpty() || bytes + queue.element().request.bytes <= FULL_BATCH_BYTES)
         && hasRoom()) {
@@ -146,7 +162,14 @@ final class SendQueue {
     return bytes;
   }
 
-  private boolean hasRoom() {
+  int takeOffered() {
+    int since = offered;
+    offered = 0;
+    return since;
+  }
+
+  /** Whether the server's credit allows more. */
+  boolean hasRoom() {
     return unansweredBytes < creditBytes;
   }
 
@@ -163,6 +186,17 @@ final class SendQueue {
 
   void setCredit(long bytes) {
     creditBytes = bytes;
+  }
+
+  /** The server has refused one of its attempts for its caller's limit on a rate. */
+  void noteLimit(String why, long nowNanos) {
+    limited = new Limited(why, nowNanos);
+  }
+
+  /** What the server said then, if that was of late. For any thread. */
+  @Nullable String limit(long nowNanos) {
+    Limited last = limited;
+    return last != null && nowNanos - last.sinceNanos < LIMIT_LASTS_NANOS ? last.why : null;
   }
 
   void holdBackUntil(long nanos) {

@@ -12,7 +12,10 @@ final class SentCall {
   final long sentNanos;
 
   /** When the network will long have said what became of it, unless it has lost that news. */
-  long overdueNanos;
+  private long overdueNanos;
+
+  private boolean isDoubted;
+  private boolean isLost;
 
   private final BitSet answered = new BitSet();
   private boolean heardOf;
@@ -20,6 +23,29 @@ final class SentCall {
   SentCall(ServerBatcher.Call call, long sentNanos) {
     this.call = call;
     this.sentNanos = sentNanos;
+  }
+
+  void expectBy(long nanos) {
+    overdueNanos = nanos;
+    isDoubted = false;
+  }
+
+  /** Its next part may have been dropped, so it is overdue by then at the latest. */
+  void doubt(long nanos) {
+    overdueNanos = overdueNanos - nanos < 0 ? overdueNanos : nanos;
+    isDoubted = true;
+  }
+
+  boolean isDoubted() {
+    return isDoubted;
+  }
+
+  boolean isOverdue(long nowNanos) {
+    return nowNanos - overdueNanos > 0;
+  }
+
+  boolean isLost() {
+    return isLost;
   }
 
   /** Whether any part has come. If one has, the request has certainly arrived. */
@@ -36,7 +62,7 @@ final class SentCall {
       return false;
     }
     hear();
-    call.lanes().get(0).estimate.replied(progress.getShortOfProcessors());
+
     if (progress.getCreditBytes() > 0) {
       call.lanes().get(0).setCredit(progress.getCreditBytes());
     }
@@ -59,8 +85,9 @@ final class SentCall {
 
   /** Nothing more will be heard. Returns the attempts that have had no answer. */
   List<Attempt> lose() {
+    isLost = true;
     hear();
-    call.lanes().forEach(lane -> lane.estimate.reset());
+
     List<Attempt> lost = unanswered();
     answered.set(0, call.attempts().size());
     lost.forEach(attempt -> attempt.lane().ended(attempt));

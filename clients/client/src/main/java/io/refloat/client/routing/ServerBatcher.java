@@ -1,5 +1,6 @@
 package io.refloat.client.routing;
 
+import com.google.common.primitives.Longs;
 import io.refloat.protocol.LingerPolicy;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -9,70 +10,66 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when the attempts for one server leave, and in which calls. Every rule by which the
  * client makes a request wait for others is here. It has no clock or thread of its own.
  *
- * <p>The first request leaves at once; those that follow leave together, at the client's {@link
- * LingerPolicy}. So batches grow with the load, and the server wakes once for the writes, gets and
- * scans of a departure.
- *
- * <p>A server that many clients keep busy appends on a beat, and says when the next is. Writes then
- * leave just in time for it: sooner they would only wait there, and take more calls.
+ * <p>A request leaves at once unless two calls of its lane are out, and those that come meanwhile
+ * leave together. So batches grow with the load. Writes that nobody waits for also keep to the
+ * client's {@link Linger}.
  */
 final class ServerBatcher {
-  /** Allows for the router's tick, and for the way to the server. */
-  private static final long AHEAD_OF_THE_BEAT_NANOS = Duration.ofMillis(8).toNanos();
-
-  /** After so long without a departure, it knows nothing that a new one would need. */
-  private static final long MEMORY_NANOS = 2 * LingerPolicy.LONGEST_BEAT.toNanos();
-
-  /**
-   * Callers who add nothing for this long are probably waiting for their answers. One server's
-   * queue cannot tell: of hundreds, each often gets nothing for longer even from a busy client.
-   */
-  private static final long LULL_NANOS = Duration.ofMillis(5).toNanos();
-
   /**
    * Small batches gather while calls are out, but each call holds them up only this long. It adds
    * up, or a server that is slow from too many calls would be sent ever more.
    */
   private static final long PATIENCE_NANOS = Duration.ofMillis(10).toNanos();
 
+  /** The wait of a lane that only a reply can end. It is looked at then, in case of a mistake. */
+  private static final long UNTIL_A_REPLY_NANOS = Duration.ofSeconds(1).toNanos();
+
   private static final int USUAL_CALLS = 2;
   private static final int CALLS_OF_AWAITED_BATCHES = 16;
   private static final int LANES_KEPT = 16;
 
+  final Reachability reachability = new Reachability();
+
   private final CallPacer pacer = new CallPacer();
   private final Map<SendQueue.Key, SendQueue> lanes = new LinkedHashMap<>();
-  private long lastDepartureNanos;
-  private boolean hasSent;
-  private boolean followsBeat;
-  private long writesDueNanos;
+
+  private long lastPatientNanos;
+
+  /** Whether patient writes have left since the client last had all its answers. */
+  private boolean isPausing;
 
   /** One call's worth of attempts, from lanes of one kind. */
   record Call(
       ServerBatcher batcher, RequestKind kind, List<SendQueue> lanes, List<Attempt> attempts) {
-    /** A part of its reply has come, or with null the news that none will. */
-    void heard(RequestKind.@Nullable Reply reply, boolean isFirst, long sentNanos, long nowNanos) {
-      if (kind == RequestKind.WRITE) {
-        batcher.nextAppendIn(reply == null ? 0 : reply.nextAppendNanos(), nowNanos);
-      }
-      if (isFirst) {
-        batcher.pacer.heard(sentNanos, nowNanos);
-      }
+    /** The first part of its reply has come, or the news that none will. */
+    void heard(long sentNanos, long nowNanos) {
+      batcher.pacer.heard(sentNanos, nowNanos);
     }
-  }
 
-  /** For a client with so many requests out, whose last was queued so long ago. */
-  static LingerPolicy paceOf(int outstanding, long quietNanos) {
-    return new LingerPolicy(isLull(quietNanos) ? 0 : outstanding);
-  }
+    /** A large call is worth a wake of its server. */
+    boolean isPatient() {
+      if (!lanes.get(0).key.patient()) {
+        return false;
+      }
+      long bytes = 0;
+      for (Attempt attempt : attempts) {
+        bytes += attempt.request.bytes;
+      }
+      return !LingerPolicy.isWorthwhile(attempts.size(), bytes);
+    }
 
-  static boolean isLull(long quietNanos) {
-    return quietNanos >= LULL_NANOS;
+    int takeOffered() {
+      int offered = 0;
+      for (SendQueue lane : lanes) {
+        offered += lane.takeOffered();
+      }
+      return offered;
+    }
   }
 
   SendQueue laneFor(Request request) {
@@ -88,16 +85,14 @@ final class ServerBatcher {
    *
    * @param leaves takes an attempt for a call, unless its request no longer relies on it
    */
-  List<Call> takeCalls(long nowNanos, LingerPolicy pace, Predicate<Attempt> leaves) {
-    if (!isDue(nowNanos, pace)) {
-      return List.of();
-    }
-    var calls = new ArrayList<Call>();
+  List<Call> takeCalls(long nowNanos, Linger pace, Predicate<Attempt> leaves) {
+    var calls = new ArrayList<Call>(1);
     for (SendQueue lane : lanes.values()) {
-      while (maySend(lane, nowNanos)) {
+      while (lane.hasQueued() && waitNanos(lane, nowNanos, pace) <= 0) {
         Call call = takeCall(lane, nowNanos, leaves);
         if (!call.attempts.isEmpty()) {
           calls.add(call);
+          reachability.sent(nowNanos);
         }
       }
     }
@@ -112,18 +107,27 @@ final class ServerBatcher {
   /** Lanes with little in them share a call. One with a backlog has its own, and its own turn. */
   private Call takeCall(SendQueue first, long nowNanos, Predicate<Attempt> leaves) {
     RequestKind kind = first.key.kind();
-    var call = new Call(this, kind, new ArrayList<>(), new ArrayList<>());
+    var call =
+        new Call(
+            this,
+            kind,
+            new ArrayList<>(1),
+            new ArrayList<>(Math.min(first.queuedItems(), kind.maxBatch)));
+    int most = reachability.isInDoubt(nowNanos) ? 1 : kind.maxBatch;
     boolean shares = !first.isWorthwhile();
-    long bytes = first.fill(call, 0, nowNanos, leaves);
+    long bytes = first.fill(call, most, 0, nowNanos, leaves);
     for (SendQueue other : lanes.values()) {
       if (shares
           && other.key.kind() == kind
-          && call.attempts.size() < kind.maxBatch
+          && other.key.behalf().equals(first.key.behalf())
+          && other.key.patient() == first.key.patient()
+          && call.attempts.size() < most
           && bytes < SendQueue.FULL_BATCH_BYTES
           && !other.isWorthwhile()
           && !other.equals(first)
-          && hasGathered(other, nowNanos)) {
-        bytes = other.fill(call, bytes, nowNanos, leaves);
+          && other.hasQueued()
+          && blockedNanos(other, nowNanos) <= 0) {
+        bytes = other.fill(call, most, bytes, nowNanos, leaves);
       }
     }
     // A server's threads then take turns at each shard for many changes, and not for each.
@@ -133,35 +137,42 @@ final class ServerBatcher {
     return call;
   }
 
-  /** Takes in what the answer to a write said. Zero means that the server keeps no beat. */
-  void nextAppendIn(long nanos, long nowNanos) {
-    followsBeat = nanos > 0;
-    writesDueNanos =
-        nowNanos + Math.min(nanos, LingerPolicy.LONGEST_BEAT.toNanos()) - AHEAD_OF_THE_BEAT_NANOS;
+  /** The next patient write leaves at once. */
+  void endPause() {
+    isPausing = false;
   }
 
   /** What {@link #takeCalls} has just left queued. */
-  List<Gathering> gatherings(long nowNanos, LingerPolicy pace) {
+  List<Gathering> gatherings(long nowNanos, Linger pace) {
     var held = new ArrayList<Gathering>();
     for (SendQueue lane : lanes.values()) {
       if (lane.hasQueued()) {
-        held.add(new Gathering(lane, nowNanos + leastWaitNanos(lane, nowNanos, pace)));
+        boolean lingers = lingerNanos(lane, nowNanos, pace) > 0;
+        held.add(new Gathering(lane, nowNanos + waitNanos(lane, nowNanos, pace), lingers));
       }
     }
     return held;
   }
 
-  private long leastWaitNanos(SendQueue lane, long nowNanos, LingerPolicy pace) {
-    if (!hasGathered(lane, nowNanos)) {
-      // It waits for a reply, as a rule. Its other reasons can do with a look at each tick.
-      return Router.TICK.toNanos() / 2;
+  /** For how long a lane that has something queued does not leave, unless more or a reply comes. */
+  private long waitNanos(SendQueue lane, long nowNanos, Linger pace) {
+    long blocked = Math.max(blockedNanos(lane, nowNanos), reachability.waitNanos(nowNanos));
+    return lane.isWorthwhile()
+        ? blocked
+        : Longs.max(blocked, pacer.waitNanos(nowNanos), lingerNanos(lane, nowNanos, pace));
+  }
+
+  /**
+   * How much longer a lane gathers. A write that has waited for its shard does not wait again. But
+   * one that was refused is in no hurry, or the scouts of a recovery would undo the pace.
+   */
+  private long lingerNanos(SendQueue lane, long nowNanos, Linger pace) {
+    if (!lane.key.patient() || !isPausing || lane.queuedItems() >= Linger.ENOUGH_WRITES) {
+      return 0;
     }
-    if (isOnTheBeat(lane)) {
-      return writesDueNanos - nowNanos;
-    }
-    long waited = nowNanos - lastDepartureNanos;
-    long ofOldest = nowNanos - lane.oldest().request.admittedNanos;
-    return pace.gapNanos(LingerPolicy.LONGEST_GAP) - Math.max(waited, ofOldest);
+    Attempt oldest = lane.oldest();
+    long ofOldest = oldest.troubles.pauses() == 0 ? nowNanos - oldest.request.admittedNanos : 0;
+    return pace.gapNanos() - Math.max(nowNanos - lastPatientNanos, ofOldest);
   }
 
   boolean hasQueued() {
@@ -183,69 +194,32 @@ final class ServerBatcher {
     return true;
   }
 
-  boolean hasRested(long nowNanos) {
-    return hasSent && nowNanos - lastDepartureNanos >= MEMORY_NANOS;
-  }
-
   private void departed(Call call, long nowNanos) {
-    hasSent = true;
-    lastDepartureNanos = nowNanos;
+
     pacer.sent(nowNanos);
-    if (call.kind == RequestKind.WRITE) {
-      // Its answer will tell of the next beat, unless it is late.
-      writesDueNanos = nowNanos + LingerPolicy.LONGEST_GAP.toNanos();
+    if (call.lanes.get(0).key.patient()) {
+      isPausing = true;
+      lastPatientNanos = nowNanos;
     }
   }
 
-  private boolean isDue(long nowNanos, LingerPolicy pace) {
-    boolean rested = !hasSent || pace.hasPassedSince(lastDepartureNanos, nowNanos);
-    boolean spaced = !hasSent || nowNanos - lastDepartureNanos >= pacer.gapNanos(nowNanos);
-    for (SendQueue lane : lanes.values()) {
-      if (maySend(lane, nowNanos)
-          && (spaced || lane.isWorthwhile())
-          && (rested || isOnTheBeat(lane) || cannotWait(lane, nowNanos, pace))) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  /**
-   * Whether what is queued has gathered or waited enough, here or for its shard to come back. One
-   * that was refused is in no hurry, or the scouts of a recovery would undo the pace.
-   */
-  private static boolean cannotWait(SendQueue lane, long nowNanos, LingerPolicy pace) {
-    Attempt oldest = lane.oldest();
-    return lane.isWorthwhile()
-        || (oldest.troubles.pauses() == 0
-            && pace.hasPassedSince(oldest.request.admittedNanos, nowNanos));
-  }
-
-  private boolean maySend(SendQueue lane, long nowNanos) {
-    boolean early = isOnTheBeat(lane) && nowNanos - writesDueNanos < 0 && !lane.isWorthwhile();
-    return !early && hasGathered(lane, nowNanos);
-  }
-
-  /** Whether the server wants what is queued, and the calls in flight leave room for one more. */
-  private static boolean hasGathered(SendQueue lane, long nowNanos) {
-    if (!lane.hasQueued() || !lane.isWanted(nowNanos)) {
-      return false;
-    }
+  /** Until the server wants what is queued, and the calls in flight leave room for one more. */
+  private static long blockedNanos(SendQueue lane, long nowNanos) {
     int calls = lane.unheardCalls();
-    boolean heldUp = nowNanos - lane.lastSentNanos() > PATIENCE_NANOS * (calls - 1);
-    return calls < USUAL_CALLS
-        || (calls < lane.key.kind().maxCalls && (lane.isFull() || heldUp || isAwaitedBatch(lane)));
+    if (!lane.hasRoom() || calls >= lane.key.kind().maxCalls) {
+      return UNTIL_A_REPLY_NANOS;
+    }
+    long heldBack = lane.heldBackNanos(nowNanos);
+    return calls < USUAL_CALLS || lane.isFull() || isAwaitedBatch(lane)
+        ? heldBack
+        : Math.max(heldBack, PATIENCE_NANOS * (calls - 1) - (nowNanos - lane.lastSentNanos()));
   }
 
   /** A blocked caller cannot add to its batch, so holding the batch back gains nothing. */
   private static boolean isAwaitedBatch(SendQueue lane) {
     return lane.key.kind() == RequestKind.WRITE
         && lane.unheardCalls() < CALLS_OF_AWAITED_BATCHES
-        && lane.oldest().request.awaited
+        && lane.oldest().request.manner.isAwaited()
         && lane.isWorthwhile();
-  }
-
-  private boolean isOnTheBeat(SendQueue lane) {
-    return followsBeat && lane.key.kind() == RequestKind.WRITE;
   }
 }

@@ -1,11 +1,16 @@
 package io.refloat.client.routing;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
+import io.refloat.environment.Feature;
 import io.refloat.environment.VersionGate;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
+import io.refloat.protocol.data.Origin;
 import io.refloat.protocol.data.Progress;
+import io.refloat.protocol.security.Proxies;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -20,9 +25,15 @@ final class ServerCalls {
   private final ServerClockReadings clocks;
   private final ClockComparisons comparisons;
   private final Receipts receipts;
+  private final Origin origin;
 
   ServerCalls(
-      Network network, Environment environment, ClockComparisons comparisons, Receipts receipts) {
+      Network network,
+      Environment environment,
+      ClockComparisons comparisons,
+      Receipts receipts,
+      Origin origin) {
+    this.origin = origin;
     this.network = network;
     this.environment = environment;
     this.comparisons = comparisons;
@@ -31,7 +42,27 @@ final class ServerCalls {
   }
 
   CompletableFuture<RequestKind.Reply> send(RequestKind kind, RequestKind.Batch batch) {
-    return call(batch.server(), batch.attempts(), () -> kind.send(network, batch, clocks));
+    boolean hidesCaller = kind == RequestKind.SCAN && !scansNameCallers() && hasCaller(batch);
+    CompletableFuture<RequestKind.Reply> reply =
+        call(batch.server(), batch.attempts(), () -> kind.send(network, batch, clocks, origin));
+    // Only a reply tells that servers take a scan's origin. This one passed its caller's rules by.
+    return hidesCaller
+        ? reply.thenCompose(it -> scansNameCallers() ? send(kind, batch) : completedFuture(it))
+        : reply;
+  }
+
+  private boolean scansNameCallers() {
+    return network.version().allows(Feature.SCAN_ORIGINS);
+  }
+
+  private boolean hasCaller(RequestKind.Batch batch) {
+    Origin.Builder own = batch.originWith(origin);
+    return !own.getCaller().isEmpty() || !own.getOnBehalfOf().equals(Proxies.ITSELF);
+  }
+
+  /** No request relies on the calls that are out to this server. */
+  void disregard(Address server) {
+    network.disregardCallsTo(server);
   }
 
   /** Asks for the part of a reply that follows {@code last}. */

@@ -7,7 +7,6 @@ import io.refloat.client.routing.RequestMachine.Action;
 import io.refloat.environment.Callbacks;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Limits;
-import io.refloat.protocol.LingerPolicy;
 import io.refloat.protocol.Network.PeerThread;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,10 +35,13 @@ final class ServerQueue {
   private final Address server;
   private final PeerThread thread;
   private final Queue<Consumer<Turn>> mail = new ConcurrentLinkedQueue<>();
-  private final Runnable readMail = this::readMail;
+  private final Wakes wakes;
+  private final Rations rations = new Rations();
   private final ReplyReader replies;
   private volatile long lastTurnNanos;
   private volatile boolean isBusy;
+  private volatile boolean isDoubting;
+  private volatile @Nullable String trouble;
 
   /** Empty during a turn, and whenever no tick is to come. */
   private volatile List<Gathering> gatherings = List.of();
@@ -56,7 +58,8 @@ final class ServerQueue {
     this.router = router;
     this.server = server;
     this.thread = thread;
-    replies = new ReplyReader(router);
+    wakes = new Wakes(router.environment, thread, this::readMail);
+    replies = new ReplyReader(router, rations);
     lastTurnNanos = router.environment.nanos();
   }
 
@@ -67,13 +70,42 @@ final class ServerQueue {
         return;
       }
     }
-    thread.tasks().execute(readMail);
+    if (attempts.size() == 1 && isUnhurried(attempts.get(0))) {
+      wakes.wakeSoon();
+    } else {
+      wakes.wake();
+    }
   }
 
-  /** False if it is known that a tick would find nothing to do. */
-  boolean mayBeDue(long nowNanos) {
+  /** A write that has been held up already is not held up again. */
+  private static boolean isUnhurried(Attempt attempt) {
+    return attempt.request.laneKey.patient() && attempt.isNew();
+  }
+
+  /** Null if a new request may be added. One whose caller waits for it is no excess here. */
+  @Nullable Setback refusalOf(Request request, long nowNanos) {
+    if (request.manner == Manner.PATIENT && wakes.isBehind(nowNanos)) {
+      return Setback.THREAD_IS_BEHIND;
+    }
+    Duration rationed = rations.refusalOf(request, nowNanos, router.environment.random());
+    return rationed == null ? null : Setback.rationed(rationed);
+  }
+
+  /** For how long it is known that a tick would find nothing to do. */
+  long nanosUntilDue(long nowNanos, boolean isLull) {
     List<Gathering> known = gatherings;
-    return known.isEmpty() || known.stream().anyMatch(it -> nowNanos - it.untilNanos >= 0);
+    long least = known.isEmpty() ? 0 : Long.MAX_VALUE;
+    for (Gathering lane : known) {
+      long left = lane.untilNanos - nowNanos;
+      // A lull may begin at any time.
+      least = Math.min(least, !lane.lingers ? left : isLull ? 0 : Math.min(left, 1));
+    }
+    return least;
+  }
+
+  /** Why its requests are not being sent, if the server takes no connection. */
+  @Nullable String trouble() {
+    return trouble;
   }
 
   void routesChanged() {
@@ -90,12 +122,13 @@ final class ServerQueue {
   }
 
   void tick() {
-    post(turn -> awaitsTick = false);
+    mail.add(turn -> awaitsTick = false);
+    wakes.wakeSoon();
   }
 
   /** Forgets all that is queued or in flight. Replies that still come reach their requests. */
   void empty() {
-    post(
+    postSurely(
         turn -> {
           calls.clear();
           batcher = new ServerBatcher();
@@ -103,18 +136,33 @@ final class ServerQueue {
         });
   }
 
+  /** The calls that are out count as lost, unless something is heard of them by then. */
+  void doubtCalls(long byNanos) {
+    postSurely(
+        turn -> {
+          awaitsTick = false;
+
+          isDoubting = true;
+          calls.forEach(call -> call.doubt(byNanos));
+        });
+  }
+
   /** Wakes it only if it has work and has done none for a while, or has long had none. */
   void lookAround(long nowNanos) {
     long patience = isBusy || !mail.isEmpty() ? router.watchdog.roundNanos : KEPT_IDLE_NANOS;
-    if (nowNanos - lastTurnNanos >= patience) {
-      post(turn -> tidyUp(nowNanos, turn));
+    if (isDoubting || nowNanos - lastTurnNanos >= patience) {
+      postSurely(turn -> tidyUp(nowNanos, turn));
     }
   }
 
-  /** The letter has a wake of its own, so there is no flag that a lost wake could leave set. */
   private void post(Consumer<Turn> letter) {
     mail.add(letter);
-    thread.tasks().execute(readMail);
+    wakes.wake();
+  }
+
+  private void postSurely(Consumer<Turn> letter) {
+    mail.add(letter);
+    wakes.wakeSurely();
   }
 
   /**
@@ -146,12 +194,15 @@ final class ServerQueue {
     // What the first letters send back here, as retries, leaves in its order with the rest.
     readLetters(turn);
     if (readLetters(turn)) {
-      thread.tasks().execute(readMail);
+      wakes.wake();
     }
     long now = router.environment.nanos();
     // Before the turn ends, since waking callers takes far longer than a call does to leave.
     if (batcher.hasQueued()) {
       depart(now, turn);
+    }
+    if (wakes.hasBeenBehind()) {
+      router.queues.mayRefuseUntil(now + KEPT_IDLE_NANOS);
     }
     isBusy = !batcher.isIdle();
     lastTurnNanos = now;
@@ -172,34 +223,15 @@ final class ServerQueue {
       router.queues.add(server, attempts, router.environment.nanos());
       return;
     }
-    long now = router.environment.nanos();
-    if (batcher.isIdle()) {
-      startAfreshIfRested(now);
-    }
     for (Attempt attempt : attempts) {
       // The news may have passed this queue before the attempt came.
       if (attempt.isOutdated()) {
         turn.apply(attempt.request, Plain.ROUTE);
       }
       if (attempt.counts()) {
-        SendQueue lane = batcher.laneFor(attempt.request);
-        RequestEvent refusal = router.overload.refusalOf(attempt, lane, batcher.lanes(), now);
-        if (refusal == null) {
-          lane.add(attempt);
-        } else {
-          turn.apply(attempt.request, refusal);
-        }
+        batcher.laneFor(attempt.request).add(attempt);
       }
     }
-  }
-
-  /** A client that has had all its answers does not wait with its next batch. */
-  private void startAfreshIfRested(long now) {
-    long timesEmpty = router.outstanding.tally().timesEmpty();
-    if (timesEmpty != timesEmptySeen || batcher.hasRested(now)) {
-      batcher = new ServerBatcher();
-    }
-    timesEmptySeen = timesEmpty;
   }
 
   private void rerouteOutdated(Turn turn) {
@@ -211,15 +243,21 @@ final class ServerQueue {
         turn.apply(attempt.request, Plain.ROUTE);
       }
     }
+    // Or every client would have other servers look for a lost one, in the middle of its recovery.
+    if (!calls.isEmpty() && attempts.stream().noneMatch(Attempt::counts)) {
+      router.calls.disregard(server);
+    }
   }
 
   private void tidyUp(long now, Turn turn) {
     awaitsTick = false;
     for (SentCall call : List.copyOf(calls)) {
-      if (now - call.overdueNanos > 0) {
+      if (call.isOverdue(now)) {
+        noteHeard(call);
         lose(call, null, turn);
       }
     }
+    isDoubting = calls.stream().anyMatch(SentCall::isDoubted);
     if (batcher.isIdle() && now - lastTurnNanos >= KEPT_IDLE_NANOS) {
       isRetired = true;
       router.queues.remove(server, this);
@@ -228,36 +266,46 @@ final class ServerQueue {
 
   private void depart(long now, Turn turn) {
     OutstandingRequests.Tally tally = router.outstanding.tally();
-    LingerPolicy pace = router.queues.pace(now, tally);
+    Linger pace = router.queues.pace(now, tally);
+    if (tally.timesEmpty() != timesEmptySeen) {
+      timesEmptySeen = tally.timesEmpty();
+      batcher.endPause(); // a client that has had all its answers does not wait with its next batch
+    }
     List<ServerBatcher.Call> due =
         batcher.takeCalls(
             now, pace, attempt -> turn.apply(attempt.request, new Leaving(attempt)) == Action.SEND);
     for (ServerBatcher.Call call : due) {
       var sent = new SentCall(call, now);
       calls.add(sent);
-      RequestKind.Batch batch =
-          router.outstanding.batchFor(server, call.attempts(), tally, router.timeout);
+      RequestKind.Batch batch = router.outstanding.batchFor(server, call, tally, router.timeout);
       listen(sent, batch.longestCall(), router.calls.send(call.kind(), batch));
     }
     if (batcher.hasQueued()) {
+      gatherings = batcher.gatherings(now, pace);
       if (!awaitsTick) {
         awaitsTick = true;
-        router.queues.wakeAtNextTick(this, now);
+        router.queues.noteWaiting(this);
       }
-      gatherings = batcher.gatherings(now, pace);
+      router.queues.tickIn(nanosUntilDue(now, false), now);
     }
   }
 
   private void listen(SentCall sent, Duration longest, CompletableFuture<RequestKind.Reply> part) {
-    sent.overdueNanos = router.environment.nanos() + 2 * longest.toNanos();
+    sent.expectBy(router.environment.nanos() + 2 * longest.toNanos());
     Callbacks.whenDone(
         part, (reply, failure) -> postReply(turn -> heard(sent, reply, failure, turn)));
   }
 
   private void heard(
       SentCall sent, RequestKind.@Nullable Reply reply, @Nullable Throwable failure, Turn turn) {
+    if (sent.isLost()) {
+      return; // it was overdue, and its requests have been told so
+    }
     boolean isFirst = !sent.isHeardOf();
-    sent.call.heard(reply, isFirst, sent.sentNanos, router.environment.nanos());
+    if (reply != null) {
+      noteConnected();
+    }
+    noteHeard(sent);
     if (reply == null || !sent.take(reply, (attempt, it) -> replies.read(attempt, it, turn))) {
       lose(sent, failure, turn);
     } else if (reply.progress().getTicket() == 0) {
@@ -275,6 +323,25 @@ final class ServerQueue {
   private void lose(SentCall sent, @Nullable Throwable failure, Turn turn) {
     calls.remove(sent);
     Setback setback = Setback.ofLost(sent, server, failure);
+    if (setback.next() == Setback.Next.AWAIT_SERVER) {
+      batcher.reachability.refused(router.environment.nanos(), router.environment.random());
+      trouble = setback.message();
+    } else {
+      noteConnected();
+    }
     sent.lose().forEach(attempt -> ReplyReader.end(attempt, new SetBack(attempt, setback), turn));
+  }
+
+  private void noteConnected() {
+    batcher.reachability.connected();
+    if (trouble != null) {
+      trouble = null;
+    }
+  }
+
+  private void noteHeard(SentCall sent) {
+    if (!sent.isHeardOf()) {
+      sent.call.heard(sent.sentNanos, router.environment.nanos());
+    }
   }
 }

@@ -7,6 +7,7 @@ import io.refloat.protocol.Network;
 import io.refloat.protocol.WrongClusterException;
 import io.refloat.protocol.data.Change;
 import io.refloat.protocol.data.Refusal;
+import io.refloat.protocol.sockets.FileDescriptors;
 import java.time.Duration;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,11 @@ record Setback(
     Fault fault,
     @Nullable Reason reason,
     long stamp) {
-  static final String DENIED = "permission denied: the certificate's role forbids this";
+  private static final String DENIED = "permission denied: the certificate's role forbids this";
+
+  static final Setback THREAD_IS_BEHIND =
+      retry(Effect.NONE, Next.SHED, "this client is given more than its processors can send")
+          .after(Duration.ofSeconds(1));
 
   /** Of this attempt. An earlier one may have had another. */
   enum Effect {
@@ -46,8 +51,12 @@ record Setback(
     ASK_CALLER,
     /** It keeps its place, and its whole lane waits. */
     PAUSE_LANE,
+    /** It keeps its place, and waits with all that is for its server: see {@link Reachability}. */
+    AWAIT_SERVER,
     /** All of its shard's requests wait, but for one that tries again. */
     AWAIT_SHARD,
+    /** It ends as overloaded, unless it may have been applied or its work can wait. */
+    SHED,
     /** It backs off with a later stamp, unless an attempt may have been applied. */
     STAMP_ANEW
   }
@@ -55,6 +64,8 @@ record Setback(
   /** What a request counts, since it changes its later attempts. */
   enum Fault {
     OTHER,
+    /** Its shard had too much to do, so its pause is a wait for its turn. */
+    CROWDED_OUT,
     /** Its next copy may take longer on its way. */
     HELD_UP,
     /** One try may have been held up, but a few show that the clock is wrong. */
@@ -68,6 +79,19 @@ record Setback(
 
     /** Whether the next attempt will know more of the table's families. */
     boolean learnFamilies(Attempt attempt, Refusal refusal);
+
+    /** Its server has shed it. Whether there is the time and the budget to try again. */
+    boolean mayRetryShed(Attempt attempt, Refusal refusal);
+  }
+
+  boolean keepsItsTurn() {
+    return effect == Effect.NONE
+        && (next == Next.RETRY_AT_ONCE || next == Next.PAUSE_LANE || fault == Fault.CROWDED_OUT);
+  }
+
+  /** For a new request that its server does not want for so long. */
+  static Setback rationed(Duration hint) {
+    return retry(Effect.NONE, Next.SHED, "its server is offered more than it can do").after(hint);
   }
 
   static Setback retry(Effect effect, Next next, String message) {
@@ -86,7 +110,12 @@ record Setback(
         retry(Effect.NONE, Next.BACK_OFF, why).after(attempt.wasUnwanted ? Duration.ZERO : hint);
     return switch (refusal.getReason()) {
       case NOT_SERVING -> later.then(Next.AWAIT_SHARD);
-      case OVERLOADED -> overloaded(refusal, attempt, later, hint);
+      case OVERLOADED ->
+          refusal.getShed()
+              ? later
+                  .after(hint)
+                  .then(lessons.mayRetryShed(attempt, refusal) ? Next.BACK_OFF : Next.SHED)
+              : overloaded(refusal, attempt, later, hint);
       case FAILED -> refusal.getClockBehind() ? clockBehind(attempt, later) : later;
       case FORGOTTEN ->
           forgotten(attempt, later, lessons.stampAbove(attempt, refusal.getHorizon()));
@@ -101,6 +130,12 @@ record Setback(
   }
 
   private static Reason whyInvalid(Refusal refusal) {
+    if (refusal.getLimit() == Refusal.Limit.PAUSE) {
+      return Reason.PAUSED;
+    }
+    if (refusal.getDenied()) {
+      return Reason.DENIED;
+    }
     if (refusal.getBarred() != Refusal.Bar.NOT_BARRED) {
       return refusal.getBarred() == Refusal.Bar.DISABLED ? Reason.TABLE_DISABLED : Reason.READ_ONLY;
     }
@@ -114,6 +149,9 @@ record Setback(
       Refusal refusal, Attempt attempt, Setback later, Duration hint) {
     if (refusal.getHoldBack()) {
       return later.then(Next.PAUSE_LANE).after(hint);
+    }
+    if (!hint.isZero() && !refusal.getAskCaller()) {
+      return later.counting(Fault.CROWDED_OUT);
     }
     Setback counted = hint.isZero() && !attempt.wasUnwanted ? later.counting(Fault.HELD_UP) : later;
     // On a row that is often retried, a caller's answer is too old by the end of a pause.
@@ -144,12 +182,12 @@ record Setback(
     Status.Code code = status.getCode();
     String trouble =
         WrongClusterException.messageIn(failure)
-            .orElse("the call to " + server + " ended with " + code + inTls(status));
+            .orElse("the call to " + server + " ended with " + code + causeOf(status));
     if (!sent.isHeardOf() && code == Status.Code.PERMISSION_DENIED) {
       return giveUp(Effect.NONE, Reason.DENIED, DENIED);
     }
     if (!sent.isHeardOf() && failure != null && Network.neverSent(failure)) {
-      return retry(Effect.NONE, Next.AWAIT_SHARD, trouble);
+      return retry(Effect.NONE, Next.AWAIT_SERVER, trouble);
     }
     // The server would not parse it again either. Those of a batch come apart as they back off.
     if (code == Status.Code.INVALID_ARGUMENT && sent.call.attempts().size() == 1) {
@@ -160,11 +198,14 @@ record Setback(
     return retry(Effect.UNKNOWN, hadNoRoom ? Next.PAUSE_LANE : Next.BACK_OFF, trouble);
   }
 
-  /** A certificate that is refused would otherwise look like a server that is down. */
-  private static String inTls(Status status) {
+  /** These would otherwise look like a server that is down. */
+  private static String causeOf(Status status) {
     for (Throwable cause = status.getCause(); cause != null; cause = cause.getCause()) {
       if (cause instanceof SSLException) {
         return ", in TLS: " + cause.getMessage();
+      }
+      if (cause instanceof FileDescriptors.NoneLeftException) {
+        return ", since " + cause.getMessage();
       }
     }
     return "";

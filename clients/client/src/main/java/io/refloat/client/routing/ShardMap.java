@@ -14,7 +14,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -28,8 +27,6 @@ final class ShardMap {
   private static final int ROUTES_PER_STEP = 256;
 
   final String table;
-
-  private final Map<SendQueue.Key, PeakThroughput> loads = new ConcurrentHashMap<>();
 
   // Changed under this lock.
   private volatile RouteIndex routes = new RouteIndex();
@@ -64,14 +61,15 @@ final class ShardMap {
     this.table = table;
   }
 
-  PeakThroughput loadOf(SendQueue.Key lane) {
-    return loads.computeIfAbsent(lane, key -> new PeakThroughput());
-  }
-
   /** Null if the row has no route, or a step is changing it. */
   @Nullable ShardRoute routeFor(byte[] row) {
     ShardRoute route = routes.atOrBelow(row);
     return route != null && route.endsAfter(row) && !route.isReplaced() ? route : null;
+  }
+
+  /** How many shards start strictly between these keys. An empty end is the table's. */
+  int startsWithin(byte[] start, byte[] end) {
+    return routes.startsWithin(start, end);
   }
 
   /**
@@ -128,6 +126,7 @@ final class ShardMap {
     }
     hintNumber = Math.max(hintNumber, news.hintNumber());
     version = isComplete ? news.version() : 0;
+    routes.flattenIfDue();
   }
 
   /** Drops the whole copy for good. */

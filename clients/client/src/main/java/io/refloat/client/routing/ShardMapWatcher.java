@@ -41,7 +41,7 @@ final class ShardMapWatcher {
     void heard(TableSchema schema);
 
     /** This client may not read rows. */
-    void denied(ShardMapWatcher watcher);
+    void denied(ShardMapWatcher watcher, long askedBelow, String why);
 
     /** There is no such table, as asked before request number {@code askedBelow} came. */
     void notFound(ShardMapWatcher watcher, long askedBelow);
@@ -110,7 +110,7 @@ final class ShardMapWatcher {
       return;
     }
     if (news == null) {
-      failed(question, Status.fromThrowable(Objects.requireNonNull(failure)).getCode());
+      failed(question, Status.fromThrowable(Objects.requireNonNull(failure)));
     } else if (news.pages().stream().mapToLong(ByteString::size).sum() > MOST_BYTES_IN_PLACE) {
       environment.startDedicated("update-map", () -> apply(question, news));
     } else {
@@ -149,11 +149,16 @@ final class ShardMapWatcher {
     }
   }
 
-  private void failed(Question question, Status.Code code) {
+  private void failed(Question question, Status status) {
+    Status.Code code = status.getCode();
     if (code == Status.Code.NOT_FOUND || code == Status.Code.INVALID_ARGUMENT) {
       endRound(question, () -> listener.notFound(this, question.askedBelow()));
     } else if (code == Status.Code.PERMISSION_DENIED) {
-      endRound(question, () -> listener.denied(this));
+      endRound(
+          question,
+          () ->
+              listener.denied(
+                  this, question.askedBelow(), String.valueOf(status.getDescription())));
     } else if (code == Status.Code.DEADLINE_EXCEEDED) {
       // A call that found no coordinator has waited already, and burdened none.
       refusals.set(0);

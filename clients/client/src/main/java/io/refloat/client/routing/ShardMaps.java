@@ -64,9 +64,9 @@ final class ShardMaps implements ShardMapWatcher.Listener {
     return made;
   }
 
-  PeakThroughput loadOf(Request request) {
-    ShardMapWatcher watcher = watchers.get(request.table);
-    return watcher == null ? new PeakThroughput() : watcher.map.loadOf(request.laneKey);
+  int shardsIn(String table, byte[] start, byte[] end) {
+    ShardMapWatcher watcher = watchers.get(table);
+    return watcher == null ? 1 : 1 + watcher.map.startsWithin(start, end);
   }
 
   void askAgainIfLost(long nowNanos) {
@@ -108,8 +108,8 @@ final class ShardMaps implements ShardMapWatcher.Listener {
   }
 
   @Override
-  public void denied(ShardMapWatcher watcher) {
-    forget(watcher, Long.MAX_VALUE, new GivenUp(Reason.DENIED, Setback.DENIED));
+  public void denied(ShardMapWatcher watcher, long askedBelow, String why) {
+    forget(watcher, askedBelow, new GivenUp(Reason.DENIED, why));
   }
 
   @Override
@@ -118,7 +118,10 @@ final class ShardMaps implements ShardMapWatcher.Listener {
     forget(watcher, askedBelow, new GivenUp(Reason.NO_SUCH_TABLE, why));
   }
 
-  /** A request that came after the question did may be for a table that has been created since. */
+  /**
+   * A request that came after the question did may be for a table that has been created or granted
+   * since.
+   */
   private void forget(ShardMapWatcher watcher, long askedBelow, GivenUp failure) {
     router.inTurn(
         turn -> {

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * One shard as the map last showed it, with the requests that wait for it. A shard that is opening,
  * or whose server is away, would refuse its whole backlog again and again, at the cost of the
  * processors that must bring it back. So only one request goes, as a scout. The rest do not simply
- * wait for news from the map, since the coordinator may be slow or away.
+ * wait for news from the map, since the coordinator may be slow or away. An heir is nearly always
+ * about to serve, so until one has been refused, a few more go along with the first scout.
  *
  * <p>For any thread. A shard that serves lists nothing, and is passed without its lock. Whoever
  * lists or unlists a request holds that request's lock.
@@ -27,6 +28,9 @@ final class ShardRoute {
     WAIT,
     REPLACED
   }
+
+  /** Each would otherwise begin its cold reads only when the scout has finished its own. */
+  private static final int FIRST_AT_ONCE = 8;
 
   final long tableId;
   final long shardId;
@@ -50,6 +54,9 @@ final class ShardRoute {
 
   private volatile @Nullable Request scout;
   private volatile boolean hasServed;
+
+  /** How many more may go to a shard that is opening, beside its scout. */
+  private int companionsLeft = FIRST_AT_ONCE - 1;
 
   /** Those that have no attempt, oldest first. */
   private @Nullable NavigableSet<Request> waiting;
@@ -114,6 +121,10 @@ final class ShardRoute {
         if (away == null || request.equals(scout)) {
           return Entry.GO;
         }
+        if (isOpening() && companionsLeft > 0) {
+          companionsLeft--;
+          return Entry.GO;
+        }
       }
       return keep(request) ? Entry.WAIT : Entry.REPLACED;
     }
@@ -122,6 +133,7 @@ final class ShardRoute {
   /** The shard did not serve this request, and would serve no other. Says if it is the scout. */
   synchronized Entry foundAway(Request request, String why) {
     away = why;
+    companionsLeft = 0;
     return enter(request);
   }
 
@@ -160,14 +172,15 @@ final class ShardRoute {
     return why != null ? why : "its shard is " + state.name().toLowerCase(Locale.ROOT);
   }
 
-  /** The shard has taken a request. If that was the scout, returns those that it held back. */
+  /** The shard has taken a request. If that was the first or the scout, returns those held back. */
   List<Request> foundServing(Request request) {
     if (hasServed && !request.equals(scout)) {
       return List.of();
     }
     synchronized (this) {
+      boolean hasJustOpened = isOpening();
       hasServed = true;
-      if (!request.equals(scout)) {
+      if (!request.equals(scout) && !hasJustOpened) {
         return List.of();
       }
       scout = null;

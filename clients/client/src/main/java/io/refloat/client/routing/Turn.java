@@ -6,9 +6,9 @@ import io.refloat.client.routing.RequestEvent.LetThrough;
 import io.refloat.client.routing.RequestEvent.Located;
 import io.refloat.client.routing.RequestEvent.PauseOver;
 import io.refloat.client.routing.RequestEvent.Plain;
+import io.refloat.client.routing.RequestEvent.TurnedAway;
 import io.refloat.client.routing.RequestMachine.Action;
 import io.refloat.client.routing.RequestMachine.Step;
-import io.refloat.client.routing.RequestState.Ending;
 import io.refloat.environment.Backoff;
 import io.refloat.protocol.Address;
 import java.time.Duration;
@@ -90,11 +90,7 @@ final class Turn {
   private void tellCallers() {
     if (!ended.isEmpty()) {
       for (Request request : ended) {
-        Ending ending = Objects.requireNonNull(request.state.ending());
-        request.result.settle(ending.answer(), ending.failure());
-        if (request.kind == RequestKind.SCAN) {
-          request.forgetAnswer();
-        }
+        request.tellCaller();
       }
       router.outstanding.unlist(ended);
       ended.clear();
@@ -147,6 +143,10 @@ final class Turn {
   }
 
   private @Nullable RequestEvent enqueue(Attempt attempt) {
+    Setback refusal = router.queues.refusalOf(attempt);
+    if (refusal != null) {
+      return new TurnedAway(attempt, refusal);
+    }
     queued.computeIfAbsent(attempt.server(), server -> new ArrayList<>()).add(attempt);
     return null;
   }

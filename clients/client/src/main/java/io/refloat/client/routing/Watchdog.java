@@ -4,10 +4,10 @@ import com.google.common.primitives.Longs;
 import io.refloat.client.routing.RequestEvent.GivenUp;
 import io.refloat.client.routing.RequestEvent.Plain;
 import io.refloat.client.routing.RequestFailure.Reason;
-import io.refloat.environment.Callbacks;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Reminder;
 import io.refloat.protocol.ActiveCoordinator;
+import io.refloat.protocol.Limits;
 import java.time.Duration;
 import java.util.List;
 
@@ -65,7 +65,7 @@ final class Watchdog {
           environment.after(
               Duration.ofNanos(Math.max(timeoutNanos - earlier, 0)),
               () -> router.inTurn(turn -> timeOut(request, turn)));
-      Callbacks.whenDone(request.result, (answer, failure) -> alarm.cancel());
+      request.whenTold(alarm::cancel);
     }
   }
 
@@ -100,29 +100,42 @@ final class Watchdog {
   }
 
   private void timeOut(Request request, Turn turn) {
-    router.overload.timedOut(request);
-    String trouble = coordinator.doubt().orElse(request.trouble());
+    Attempt attempt = request.state.attempt();
+    SendQueue lane = attempt == null ? null : attempt.lane;
+    String limit = lane == null ? null : lane.limit(environment.nanos());
+    if (limit != null) {
+      String why = "its turn did not come within " + router.timeout.toMillis() + " ms: " + limit;
+      turn.apply(request, new GivenUp(Reason.OVERLOADED, why, Duration.ofSeconds(1)));
+      return;
+    }
+    String trouble = coordinator.doubt().orElse(router.queues.troubleOf(request));
     String why = "no answer within " + router.timeout.toMillis() + " ms: " + trouble;
     turn.apply(request, new GivenUp(Reason.TIMED_OUT, why));
   }
 
   private void mend(long now, Turn turn) {
-    // The network may have met the full heap, and dropped an answer that no turn has seen.
     long shortages = environment.memoryShortages();
-    if (mustStartOver || shortages != shortagesSeen) {
+    boolean wasShort = shortages != shortagesSeen;
+    shortagesSeen = shortages;
+    if (mustStartOver) {
       mustStartOver = false;
-      shortagesSeen = shortages;
-      startOver(turn);
+      // The queues are emptied first, so that all that they drop is among the requests found next.
+      router.queues.empty();
+      startOver(router.outstanding.all(), turn);
+    } else if (wasShort) {
+      // The network may have dropped an answer that no turn has seen. But the heap may also have
+      // been just short of full, and a second copy of every read would then fill it.
+      router.queues.doubtCalls(now + Math.min(timeoutNanos / 4, Limits.CALL_TIMEOUT.toNanos()));
+      startOver(
+          router.outstanding.all().stream().filter(it -> it.state.attempt() == null).toList(),
+          turn);
     } else {
       router.queues.lookAround(now);
       router.maps.askAgainIfLost(now);
     }
   }
 
-  /** The queues are emptied first, so that all that they drop is among the requests found here. */
-  private void startOver(Turn turn) {
-    router.queues.empty();
-    List<Request> requests = router.outstanding.all();
+  private void startOver(List<Request> requests, Turn turn) {
     for (Request request : requests) {
       ShardRoute route = request.state.route();
       if (route != null) {

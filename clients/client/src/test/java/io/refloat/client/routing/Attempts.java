@@ -2,19 +2,37 @@ package io.refloat.client.routing;
 
 import com.google.protobuf.ByteString;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.access.OnBehalfOf;
 import io.refloat.protocol.admin.ShardLocation;
 import io.refloat.protocol.data.Change;
 import io.refloat.protocol.data.Get;
+import io.refloat.protocol.security.Proxies;
 
 /** Requests and routes for the tests of single parts. */
 final class Attempts {
   private Attempts() {}
 
   static Request request(RequestKind kind, String table, long number) {
+    return request(kind, table, Manner.PATIENT, number);
+  }
+
+  static Request request(RequestKind kind, String table, Manner manner, long number) {
     var body = kind == RequestKind.WRITE ? Change.getDefaultInstance() : Get.getDefaultInstance();
-    var request = new Request(kind, table, null, ByteString.EMPTY, body);
+    var request = new Request(kind, table, null, manner, Proxies.ITSELF, ByteString.EMPTY, body);
     request.number = number;
     return request;
+  }
+
+  static Request getFor(String caller, String table) {
+    var behalf = OnBehalfOf.newBuilder().setName(caller).build();
+    return new Request(
+        RequestKind.GET,
+        table,
+        null,
+        Manner.AWAITED,
+        behalf,
+        ByteString.EMPTY,
+        Get.getDefaultInstance());
   }
 
   static ShardRoute route(long table, long epoch) {

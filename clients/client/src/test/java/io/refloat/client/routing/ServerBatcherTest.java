@@ -2,7 +2,6 @@ package io.refloat.client.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.refloat.protocol.LingerPolicy;
 import io.refloat.protocol.data.Get;
 import io.refloat.protocol.data.Progress;
 import io.refloat.protocol.data.Refusal;
@@ -11,8 +10,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class ServerBatcherTest {
-  private static final LingerPolicy UNHURRIED = new LingerPolicy(0);
-  private static final LingerPolicy CROWDED = new LingerPolicy(100_000);
+  private static final Linger UNHURRIED = Linger.NONE;
+  private static final Linger CROWDED = Linger.of(100_000, 0);
   private static final long MILLISECOND = 1_000_000;
 
   private final ServerBatcher link = new ServerBatcher();
@@ -33,7 +32,7 @@ class ServerBatcherTest {
     ServerBatcher.Call first = takeCalls(0, UNHURRIED).get(0);
     var answer = new RequestKind.Answer(Refusal.getDefaultInstance(), Get.getDefaultInstance());
     Progress credit = Progress.newBuilder().setCreditBytes(300 * each).build();
-    new SentCall(first, 0).take(new RequestKind.Reply(List.of(answer), credit, 0), (_, _) -> {});
+    new SentCall(first, 0).take(new RequestKind.Reply(List.of(answer), credit), (_, _) -> {});
     LongStream.range(1, 1_000).forEach(number -> add(RequestKind.GET, number, 0));
 
     List<ServerBatcher.Call> calls = takeCalls(0, UNHURRIED);
@@ -57,27 +56,71 @@ class ServerBatcherTest {
   }
 
   @Test
-  void whatComesDuringACallLeavesTogetherWhateverItsKindOnceThePaceAllows() {
+  void aCallHasTheRequestsOfOneCallerOnly() {
+    for (Request get :
+        List.of(Attempts.getFor("a", "t"), Attempts.getFor("b", "t"), Attempts.getFor("a", "u"))) {
+      link.laneFor(get).add(Attempts.of(get, 0));
+    }
+
+    assertThat(takeCalls(0, UNHURRIED))
+        .map(
+            call ->
+                call.attempts().stream().map(it -> it.request.laneKey.behalf().getName()).toList())
+        .containsExactly(List.of("a", "a"), List.of("b"));
+  }
+
+  @Test
+  void patientWritesLeaveTogetherOnceThePaceAllows() {
     add(RequestKind.WRITE, 1, 0);
     List<ServerBatcher.Call> first = takeCalls(0, CROWDED);
     add(RequestKind.WRITE, 2, MILLISECOND);
     first.forEach(ServerBatcherTest::end);
-    add(RequestKind.GET, 3, 2 * MILLISECOND);
-    add(RequestKind.SCAN, 4, 3 * MILLISECOND);
     add(RequestKind.WRITE, 5, 28 * MILLISECOND);
 
     assertThat(first).hasSize(1);
     assertThat(takeCalls(29 * MILLISECOND, CROWDED)).isEmpty();
     assertThat(takeCalls(30 * MILLISECOND, CROWDED))
-        .extracting(call -> call.attempts().size())
-        .containsExactly(2, 1, 1);
+        .singleElement()
+        .matches(call -> call.attempts().size() == 2 && call.isPatient());
+  }
+
+  @Test
+  void neitherAReadNorAnAwaitedWriteWaitsForPatientCallsOrTravelsInOne() {
+    for (int number = 1; number <= 3; number++) {
+      add(RequestKind.WRITE, number, 0);
+      takeCalls(0, UNHURRIED);
+    }
+    add(RequestKind.GET, 4, 0);
+    add(RequestKind.SCAN, 5, 0);
+    Request awaited = Attempts.request(RequestKind.WRITE, "table", Manner.AWAITED, 6);
+    link.laneFor(awaited).add(Attempts.of(awaited, 0));
+
+    List<ServerBatcher.Call> calls = takeCalls(0, CROWDED);
+
+    assertThat(calls).noneMatch(ServerBatcher.Call::isPatient);
+    assertThat(calls)
+        .flatExtracting(ServerBatcher.Call::attempts)
+        .extracting(it -> it.request.number)
+        .containsExactly(4L, 5L, 6L);
+  }
+
+  @Test
+  void aFewWritesAreEnoughForACall() {
+    add(RequestKind.WRITE, 0, 0);
+    takeCalls(0, CROWDED);
+    LongStream.range(1, Linger.ENOUGH_WRITES).forEach(number -> add(RequestKind.WRITE, number, 0));
+    assertThat(takeCalls(0, CROWDED)).isEmpty();
+
+    add(RequestKind.WRITE, Linger.ENOUGH_WRITES, 0);
+
+    assertThat(takeCalls(0, CROWDED)).hasSize(1);
   }
 
   @Test
   void aRequestThatHasWaitedForItsShardDoesNotWaitForThePaceToo() {
     add(RequestKind.WRITE, 2, 0);
     takeCalls(0, CROWDED);
-    add(RequestKind.GET, 1, -1_000 * MILLISECOND);
+    add(RequestKind.WRITE, 1, -1_000 * MILLISECOND);
 
     assertThat(takeCalls(MILLISECOND, CROWDED)).hasSize(1);
   }
@@ -86,7 +129,7 @@ class ServerBatcherTest {
   void aRequestThatWasRefusedWaitsForThePace() {
     add(RequestKind.WRITE, 2, 0);
     takeCalls(0, CROWDED);
-    Request refused = Attempts.request(RequestKind.GET, "table", 1);
+    Request refused = Attempts.request(RequestKind.WRITE, "table", 1);
     refused.admittedNanos = -1_000 * MILLISECOND;
     link.laneFor(refused).add(Attempts.of(refused, 1));
 
@@ -104,47 +147,14 @@ class ServerBatcherTest {
   }
 
   @Test
-  void aLargeBatchDoesNotWaitForThePace() {
-    add(RequestKind.GET, 0, 0);
+  void aLargeBatchWaitsNeitherForThePaceNorForTheBeat() {
+    add(RequestKind.WRITE, 0, 0);
     takeCalls(0, CROWDED);
-    LongStream.rangeClosed(1, 200).forEach(number -> add(RequestKind.GET, number, 0));
-
-    assertThat(takeCalls(0, CROWDED).get(0).attempts()).hasSize(200);
-  }
-
-  @Test
-  void writesLeaveJustBeforeTheServersBeatWhateverThePaceAndGetsDoNotWaitForIt() {
-    add(RequestKind.WRITE, 1, 0);
-    takeCalls(0, UNHURRIED).forEach(ServerBatcherTest::end);
-    link.nextAppendIn(26 * MILLISECOND, 4 * MILLISECOND);
-    add(RequestKind.WRITE, 2, 5 * MILLISECOND);
-    add(RequestKind.GET, 3, 5 * MILLISECOND);
-
-    assertThat(takeCalls(20 * MILLISECOND, UNHURRIED))
-        .extracting(call -> call.kind())
-        .containsExactly(RequestKind.GET);
-    assertThat(takeCalls(25 * MILLISECOND, CROWDED))
-        .extracting(call -> call.kind())
-        .containsExactly(RequestKind.WRITE);
-  }
-
-  @Test
-  void anAnswerThatIsLateOrAbsurdHoldsWritesUpOnlyBriefly() {
-    link.nextAppendIn(1_000 * MILLISECOND, 0);
-    add(RequestKind.WRITE, 1, 0);
-    assertThat(takeCalls(60 * MILLISECOND, UNHURRIED)).hasSize(1);
-    add(RequestKind.WRITE, 2, 61 * MILLISECOND);
-
-    assertThat(takeCalls(89 * MILLISECOND, UNHURRIED)).isEmpty();
-    assertThat(takeCalls(90 * MILLISECOND, UNHURRIED)).hasSize(1);
-  }
-
-  @Test
-  void aLargeBatchDoesNotWaitForTheBeat() {
-    link.nextAppendIn(30 * MILLISECOND, 0);
     LongStream.rangeClosed(1, 200).forEach(number -> add(RequestKind.WRITE, number, 0));
 
-    assertThat(takeCalls(0, CROWDED)).hasSize(1);
+    assertThat(takeCalls(0, CROWDED))
+        .singleElement()
+        .matches(call -> call.attempts().size() == 200 && !call.isPatient());
   }
 
   @Test
@@ -153,11 +163,11 @@ class ServerBatcherTest {
     takeCalls(0, CROWDED);
     add(RequestKind.WRITE, 2, MILLISECOND);
 
-    assertThat(takeCalls(5 * MILLISECOND, ServerBatcher.paceOf(5_000, 4 * MILLISECOND))).isEmpty();
-    assertThat(takeCalls(6 * MILLISECOND, ServerBatcher.paceOf(5_000, 5 * MILLISECOND))).hasSize(1);
+    assertThat(takeCalls(5 * MILLISECOND, Linger.of(5_000, 4 * MILLISECOND))).isEmpty();
+    assertThat(takeCalls(6 * MILLISECOND, Linger.of(5_000, 5 * MILLISECOND))).hasSize(1);
   }
 
-  private List<ServerBatcher.Call> takeCalls(long nowNanos, LingerPolicy pace) {
+  private List<ServerBatcher.Call> takeCalls(long nowNanos, Linger pace) {
     return link.takeCalls(nowNanos, pace, Attempt::counts);
   }
 

@@ -28,7 +28,6 @@ import com.google.protobuf.Timestamp;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.protobuf.ProtoUtils;
-import io.refloat.client.Admin;
 import io.refloat.client.OperationRequest;
 import io.refloat.environment.Environment;
 import io.refloat.gateway.calls.GatewayCall;
@@ -75,16 +74,13 @@ public final class BackupHandlers {
   private static final int MAX_PER_PAGE = 1_000;
   private static final long LAST_SECOND = Instant.parse("9999-12-31T23:59:59Z").getEpochSecond();
 
-  private final Admin admin;
   private final TableAdminHandlers tables;
 
   private final ResourceNames names;
   private final Environment environment;
 
-  public BackupHandlers(
-      Admin admin, TableAdminHandlers tables, ResourceNames names, Environment environment) {
+  public BackupHandlers(TableAdminHandlers tables, ResourceNames names, Environment environment) {
 
-    this.admin = admin;
     this.tables = tables;
     this.names = names;
     this.environment = environment;
@@ -99,7 +95,8 @@ public final class BackupHandlers {
     }
     return progressOf(
         name,
-        tables.start(OperationRequest.createSnapshot(table, name.id(), expiryOf(wanted)), call));
+        tables.start(OperationRequest.createSnapshot(table, name.id(), expiryOf(wanted)), call),
+        call);
   }
 
   /** Its name says all that is needed, so any gateway can answer. */
@@ -109,17 +106,18 @@ public final class BackupHandlers {
       throw invalid("only the operation that creates a backup can be polled");
     }
     BackupName name = names.backup(parts.group(1));
-    var taking = admin.operation(Long.parseLong(parts.group(2)));
+    var taking = tables.adminFor(call).operation(Long.parseLong(parts.group(2)));
     if (!taking.getKind().equals("create_snapshot")) {
       throw failure(Status.NOT_FOUND, "there is no operation '" + request.getName() + "'");
     }
-    return progressOf(name, taking);
+    return progressOf(name, taking, call);
   }
 
-  private Operation progressOf(BackupName name, io.refloat.protocol.admin.Operation taking) {
+  private Operation progressOf(
+      BackupName name, io.refloat.protocol.admin.Operation taking, GatewayCall call) {
     long id = taking.getId();
     if (taking.getState() == State.COMPLETED) {
-      return taken(name, id);
+      return taken(name, id, call);
     }
     var operation =
         named(
@@ -136,8 +134,8 @@ public final class BackupHandlers {
     return operation.build();
   }
 
-  private Operation taken(BackupName name, long id) {
-    Backup made = lookUp(name);
+  private Operation taken(BackupName name, long id, GatewayCall call) {
+    Backup made = lookUp(name, call);
     var metadata =
         CreateBackupMetadata.newBuilder()
             .setName(made.getName())
@@ -148,7 +146,7 @@ public final class BackupHandlers {
   }
 
   public Backup get(GetBackupRequest request, GatewayCall call) {
-    return lookUp(names.backup(request.getName()));
+    return lookUp(names.backup(request.getName()), call);
   }
 
   public ListBackupsResponse list(ListBackupsRequest request, GatewayCall call) {
@@ -163,7 +161,7 @@ public final class BackupHandlers {
         tables.inTurn(
             call,
             () ->
-                snapshotsAndWaiting()
+                snapshotsAndWaiting(call)
                     .filter(it -> isBackup(it) && placeOf(it).compareTo(request.getPageToken()) > 0)
                     .sorted(Comparator.comparing(BackupHandlers::placeOf))
                     .limit(size + 1)
@@ -187,12 +185,12 @@ public final class BackupHandlers {
       throw invalid("the update_mask must be expire_time");
     }
     tables.run(OperationRequest.keepSnapshotUntil(name.id(), expiryOf(request.getBackup())), call);
-    return lookUp(name);
+    return lookUp(name, call);
   }
 
   public Empty delete(DeleteBackupRequest request, GatewayCall call) {
     BackupName name = names.backup(request.getName());
-    var _ = lookUpFinished(name);
+    var _ = lookUpFinished(name, call);
     tables.run(OperationRequest.deleteSnapshot(name.id()), call);
     return Empty.getDefaultInstance();
   }
@@ -201,7 +199,7 @@ public final class BackupHandlers {
     String resource = request.getParent() + "/tables/" + request.getTableId();
     String table = names.table(resource);
     BackupName name = names.backup(request.getBackup());
-    Backup source = lookUpFinished(name);
+    Backup source = lookUpFinished(name, call);
     OperationRequest clone =
         OperationRequest.cloneTable(name.id(), table).withMaxAge(Duration.ZERO);
     // In Bigtable a restored table inherits no rule for garbage.
@@ -230,35 +228,42 @@ public final class BackupHandlers {
     return names.backup(cluster + "/backups/" + id);
   }
 
-  private Backup lookUp(BackupName name) {
-    return admin
+  private Backup lookUp(BackupName name, GatewayCall call) {
+    return tables
+        .adminFor(call)
         .snapshot(name.id())
-        .or(() -> beingTaken().stream().filter(it -> it.getName().equals(name.id())).findFirst())
-        .or(() -> admin.snapshot(name.id())) // its operation may have ended in between
+        .or(
+            () ->
+                beingTaken(call).stream().filter(it -> it.getName().equals(name.id())).findFirst())
+        .or(
+            () ->
+                tables
+                    .adminFor(call)
+                    .snapshot(name.id())) // its operation may have ended in between
         .filter(BackupHandlers::isBackup)
         .map(it -> describe(name, it))
         .orElseThrow(() -> failure(Status.NOT_FOUND, "there is no backup '" + name.id() + "'"));
   }
 
-  private Backup lookUpFinished(BackupName name) {
-    Backup backup = lookUp(name);
+  private Backup lookUpFinished(BackupName name, GatewayCall call) {
+    Backup backup = lookUp(name, call);
     if (backup.getState() == Backup.State.CREATING) {
       throw failure(Status.FAILED_PRECONDITION, "the backup '" + name.id() + "' is being created");
     }
     return backup;
   }
 
-  private Stream<SnapshotSummary> snapshotsAndWaiting() {
+  private Stream<SnapshotSummary> snapshotsAndWaiting(GatewayCall call) {
     var byName = new HashMap<String, SnapshotSummary>();
-    beingTaken().forEach(it -> byName.putIfAbsent(it.getName(), it));
-    admin.snapshots().forEach(it -> byName.put(it.getName(), it));
+    beingTaken(call).forEach(it -> byName.putIfAbsent(it.getName(), it));
+    tables.adminFor(call).snapshots().forEach(it -> byName.put(it.getName(), it));
     return byName.values().stream();
   }
 
   /** A snapshot has no record while its operation waits for its locks. */
-  private List<SnapshotSummary> beingTaken() {
+  private List<SnapshotSummary> beingTaken(GatewayCall call) {
     var found = new ArrayList<SnapshotSummary>();
-    for (var operation : admin.operations(true)) {
+    for (var operation : tables.adminFor(call).operations(true)) {
       Matcher parts = TAKING.matcher(operation.getDescription());
       if (operation.getKind().equals("create_snapshot") && parts.matches()) {
         found.add(

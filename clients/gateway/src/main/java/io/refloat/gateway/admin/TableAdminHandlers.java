@@ -19,6 +19,7 @@ import io.grpc.Status;
 import io.refloat.client.Admin;
 import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
+import io.refloat.client.RefloatClient;
 import io.refloat.client.RefloatException;
 import io.refloat.client.TableInfo;
 import io.refloat.gateway.calls.GatewayCall;
@@ -45,15 +46,14 @@ public final class TableAdminHandlers {
   /** The longest that a coordinator takes. */
   private static final Duration LONGEST_DEADLINE = Duration.ofDays(365);
 
-  private final Admin admin;
+  private final RefloatClient client;
   private final ResourceNames names;
 
   /** The size of the list of tables is known only once it is here, so one is fetched at a time. */
   private final Lock listing = new ReentrantLock(true);
 
-  public TableAdminHandlers(Admin admin, ResourceNames names) {
-
-    this.admin = admin;
+  public TableAdminHandlers(RefloatClient client, ResourceNames names) {
+    this.client = client;
     this.names = names;
   }
 
@@ -78,7 +78,9 @@ public final class TableAdminHandlers {
     } catch (RefloatException e) {
       // Creations that arrive together are all accepted, and all but one rolled back.
       if (e.code() == RefloatException.Code.ROLLED_BACK
-          && inTurn(call, () -> admin.tables().stream().anyMatch(it -> it.name().equals(table)))) {
+          && inTurn(
+              call,
+              () -> adminFor(call).tables().stream().anyMatch(it -> it.name().equals(table)))) {
         throw failure(Status.ALREADY_EXISTS, "table '" + table + "' already exists");
       }
       throw e;
@@ -114,7 +116,7 @@ public final class TableAdminHandlers {
         inTurn(
             call,
             () ->
-                admin.tables().stream()
+                adminFor(call).tables().stream()
                     .filter(table -> table.name().compareTo(request.getPageToken()) > 0)
                     .sorted(Comparator.comparing(TableInfo::name))
                     .limit(size + 1)
@@ -151,7 +153,7 @@ public final class TableAdminHandlers {
     if (request.getModificationsCount() == 0) {
       throw invalid("there must be a modification");
     }
-    TableSchema seen = inTurn(call, () -> admin.schema(table));
+    TableSchema seen = inTurn(call, () -> adminFor(call).schema(table));
     TableInfo before = lookUp(table, call);
     var changes = new FamilyChanges(before.families());
     request.getModificationsList().forEach(changes::apply);
@@ -188,7 +190,7 @@ public final class TableAdminHandlers {
             .map(operation::withDeadline)
             .orElse(operation)
             .withSubmitter(submitterOf(call));
-    return admin.attend(timed, call.end(), caller).getId();
+    return adminFor(call).attend(timed, call.end(), caller).getId();
   }
 
   /**
@@ -198,18 +200,24 @@ public final class TableAdminHandlers {
   Operation start(OperationRequest operation, GatewayCall call) {
     call.beginChange();
     Duration wait = call.timeLeft().orElse(LONGEST_DEADLINE).abs().dividedBy(2);
-    return admin.start(
-        operation.withDeadline(LONGEST_DEADLINE).withSubmitter(submitterOf(call)),
-        call.end(),
-        wait);
+    return adminFor(call)
+        .start(
+            operation.withDeadline(LONGEST_DEADLINE).withSubmitter(submitterOf(call)),
+            call.end(),
+            wait);
   }
 
   private static String submitterOf(GatewayCall call) {
-    return call.caller().orElse("gateway");
+    return call.caller().getName().isEmpty() ? "gateway" : call.caller().getName();
+  }
+
+  /** With the caller's rights, and not the gateway's. */
+  Admin adminFor(GatewayCall call) {
+    return client.onBehalfOf(call.caller()).admin();
   }
 
   private TableInfo lookUp(String table, GatewayCall call) {
-    return inTurn(call, () -> admin.table(table));
+    return inTurn(call, () -> adminFor(call).table(table));
   }
 
   <T> T inTurn(GatewayCall call, Supplier<T> fetch) {

@@ -36,7 +36,7 @@ public final class CallDispatcher {
   private final Map<String, ServerServiceDefinition.Builder> services = new LinkedHashMap<>();
   private final RefloatClient client;
   private final CallMemory memory;
-
+  private final ComputeTurns turns;
   private final LateAttempts lateAttempts;
   private final Environment environment;
 
@@ -46,9 +46,9 @@ public final class CallDispatcher {
   }
 
   public CallDispatcher(RefloatClient client, long memoryBytes, Environment environment) {
-
     this.client = client;
     this.memory = new CallMemory(memoryBytes, environment);
+    this.turns = new ComputeTurns(environment);
     this.lateAttempts = new LateAttempts(environment);
     this.environment = environment;
   }
@@ -68,7 +68,7 @@ public final class CallDispatcher {
         .addMethod(
             method.toBuilder(ReceivedRequest.MARSHALLER, method.getResponseMarshaller()).build(),
             (stream, headers) -> {
-              var call = GatewayCall.accept((ServerCall<?, MessageLite>) stream);
+              var call = GatewayCall.accept((ServerCall<?, MessageLite>) stream, headers);
               showClock(headers, stream.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR));
               if (WRITES.contains(endpoint.name)) {
                 call.compareClocks(headers);
@@ -107,7 +107,7 @@ public final class CallDispatcher {
     return new ServerStreamTracer.Factory() {
       @Override
       public ServerStreamTracer newServerStreamTracer(String method, Metadata headers) {
-        var call = new GatewayCall(memory, headers, environment);
+        var call = new GatewayCall(memory, turns, headers, environment);
         call.takeTimeoutFrom(headers);
         return call.tracer();
       }

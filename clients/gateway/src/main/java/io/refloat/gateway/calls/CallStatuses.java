@@ -58,7 +58,7 @@ public final class CallStatuses {
       case NOT_FOUND -> Status.NOT_FOUND;
       case ALREADY_EXISTS -> Status.ALREADY_EXISTS;
       case TIMED_OUT, OVERLOADED, FORGOTTEN, ABORTED -> Status.UNAVAILABLE;
-      case TABLE_DISABLED, READ_ONLY -> Status.FAILED_PRECONDITION;
+      case TABLE_DISABLED, READ_ONLY, PAUSED -> Status.FAILED_PRECONDITION;
       case STORAGE_FULL -> Status.RESOURCE_EXHAUSTED;
       case ROW_TOO_LARGE -> Status.FAILED_PRECONDITION;
       case ROLLED_BACK -> Status.ABORTED;

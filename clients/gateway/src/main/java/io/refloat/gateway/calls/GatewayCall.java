@@ -17,9 +17,11 @@ import io.refloat.environment.Signal;
 import io.refloat.environment.Timeouts;
 import io.refloat.gateway.calls.CallMemory.Reservation;
 import io.refloat.protocol.CallerPings;
+import io.refloat.protocol.Limits;
 import io.refloat.protocol.RemoteCaller;
+import io.refloat.protocol.access.OnBehalfOf;
 import io.refloat.protocol.security.AccessControl;
-import io.refloat.protocol.security.CertificateHolder;
+import io.refloat.protocol.security.Proxies;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.Objects;
@@ -36,6 +38,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GatewayCall implements RemoteCaller {
   private static final Context.Key<GatewayCall> CURRENT = Context.key("refloat-gateway-call");
+
+  /** By which a caller without a certificate may give its name. */
+  public static final Metadata.Key<String> NAME =
+      Metadata.Key.of("refloat-caller", Metadata.ASCII_STRING_MARSHALLER);
 
   private static final Status LATE =
       Status.DEADLINE_EXCEEDED.withDescription("the call's deadline has passed");
@@ -58,6 +64,7 @@ public final class GatewayCall implements RemoteCaller {
    */
   private final Reservation forCopy;
 
+  private final ComputeTurns turns;
   private final ClientLibrary library;
   private final boolean isRetry;
   private final PinCookie pinCookie;
@@ -69,7 +76,7 @@ public final class GatewayCall implements RemoteCaller {
   private final AtomicLong steps = new AtomicLong();
   private final CompletableFuture<Boolean> end = new CompletableFuture<>();
   private volatile Context.@Nullable CancellableContext context;
-  private volatile Optional<String> caller = Optional.empty();
+  private volatile OnBehalfOf caller = Proxies.ITSELF;
   private volatile Optional<Duration> timeout = Optional.empty();
   private volatile Duration callersClockAhead = Duration.ZERO;
   private final long beganNanos;
@@ -83,7 +90,8 @@ public final class GatewayCall implements RemoteCaller {
   private boolean sentHeaders;
   private boolean beganChange;
 
-  GatewayCall(CallMemory memory, Metadata headers, Environment environment) {
+  GatewayCall(CallMemory memory, ComputeTurns turns, Metadata headers, Environment environment) {
+    this.turns = turns;
     library = ClientLibrary.of(headers);
     isRetry = LateAttempts.isRetry(headers);
     pinCookie = new PinCookie(headers);
@@ -101,20 +109,29 @@ public final class GatewayCall implements RemoteCaller {
   }
 
   /** Takes over the call that this network thread has just been handed. */
-  static GatewayCall accept(ServerCall<?, MessageLite> stream) {
+  static GatewayCall accept(ServerCall<?, MessageLite> stream, Metadata headers) {
     GatewayCall call = current();
     synchronized (call) {
       call.stream = stream;
     }
-    call.caller = AccessControl.caller().map(CertificateHolder::name);
-
+    call.caller = AccessControl.caller().map(Proxies::naming).orElseGet(() -> namedIn(headers));
+    if (call.caller.getName().length() > Limits.MAX_NAME_LENGTH) {
+      call.finish(
+          Status.INVALID_ARGUMENT.withDescription(
+              "a caller's name has at most " + Limits.MAX_NAME_LENGTH + " characters"));
+    }
     call.account.belongTo(AccessControl.whoMakes(stream));
     call.holdArriving(() -> call.onStream.admit(BYTES_OF_ANY_CALL));
     return call;
   }
 
-  /** The name in the caller's certificate. */
-  public Optional<String> caller() {
+  private static OnBehalfOf namedIn(Metadata headers) {
+    String name = headers.get(NAME);
+    return name == null ? Proxies.ITSELF : OnBehalfOf.newBuilder().setName(name).build();
+  }
+
+  /** Whatever is asked of the cluster for this call must be asked on behalf of this caller. */
+  public OnBehalfOf caller() {
     return caller;
   }
 
@@ -231,8 +248,7 @@ public final class GatewayCall implements RemoteCaller {
   public void compute(long moreSteps) {
     if (steps.addAndGet(moreSteps) >= STEPS_PER_TURN) {
       steps.set(0);
-      // Not Thread.yield, after which a carrier prefers the threads that it has to any new one.
-      stallWhile(() -> environment.sleep(Duration.ZERO));
+      stallWhile(turns::await);
     }
   }
 

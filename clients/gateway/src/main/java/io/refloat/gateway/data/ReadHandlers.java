@@ -8,6 +8,7 @@ import com.google.bigtable.v2.ReadRowsRequest;
 import com.google.bigtable.v2.ReadRowsResponse;
 import com.google.bigtable.v2.SampleRowKeysRequest;
 import com.google.bigtable.v2.SampleRowKeysResponse;
+import io.refloat.client.Admin;
 import io.refloat.client.MissingFamilyException;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.ShardInfo;
@@ -44,7 +45,9 @@ public final class ReadHandlers {
     // That also ends its scans, which may otherwise pass the whole table in search of one row.
     Table table =
         call.pinAcrossAttempts(
-                client.table(names.table(request.getTableName(), request.getAppProfileId())))
+                client
+                    .onBehalfOf(call.caller())
+                    .table(names.table(request.getTableName(), request.getAppProfileId())))
             .awaited()
             .abandoningWritesWhen(call.end());
     switch (request.getRequestStatsView()) {
@@ -76,7 +79,7 @@ public final class ReadHandlers {
       sampling.lock();
       try {
         call.checkAlive();
-        samples = samplesOf(table);
+        samples = samplesOf(table, client.onBehalfOf(call.caller()).admin());
         held.add(samples.stream().mapToLong(it -> HEAP_PER_SAMPLE + it.getSerializedSize()).sum());
       } finally {
         sampling.unlock();
@@ -85,14 +88,14 @@ public final class ReadHandlers {
     }
   }
 
-  private List<SampleRowKeysResponse> samplesOf(String table) {
+  private static List<SampleRowKeysResponse> samplesOf(String table, Admin admin) {
     var bytesOfShard = new HashMap<Long, Long>();
-    for (ShardSize size : client.admin().shardSizes(table)) {
+    for (ShardSize size : admin.shardSizes(table)) {
       bytesOfShard.put(size.getShardId(), size.getStoredBytes() + size.getUnflushedBytes());
     }
     var samples = new ArrayList<SampleRowKeysResponse>();
     long offset = 0;
-    for (ShardInfo shard : client.admin().shards(table)) {
+    for (ShardInfo shard : admin.shards(table)) {
       // Those who divide work by these expect them to rise.
       offset += Math.max(bytesOfShard.getOrDefault(shard.id(), 0L), 1);
       samples.add(

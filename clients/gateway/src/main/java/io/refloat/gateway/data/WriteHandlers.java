@@ -151,7 +151,8 @@ public final class WriteHandlers {
 
   /** A caller who has left tries again, and this attempt must not then land after that one. */
   private Table table(String resource, String appProfile, GatewayCall call) {
-    return call.pinAcrossAttempts(client.table(names.table(resource, appProfile)))
+    return call.pinAcrossAttempts(
+            client.onBehalfOf(call.caller()).table(names.table(resource, appProfile)))
         .awaited()
         .abandoningWritesWhen(
             call.end(), () -> call.timeLeft().or(() -> Optional.of(NO_DEADLINE)), call);

@@ -9,9 +9,11 @@ import com.google.bigtable.v2.Mutation;
 import com.google.bigtable.v2.ReadModifyWriteRowRequest;
 import com.google.bigtable.v2.ReadRowsRequest;
 import com.google.bigtable.v2.RowFilter;
+import com.google.protobuf.ByteString;
 import io.refloat.protocol.data.Change;
 import io.refloat.protocol.data.Condition;
 import io.refloat.protocol.data.Increment;
+import io.refloat.protocol.data.Pattern;
 import io.refloat.protocol.data.Put;
 import io.refloat.protocol.data.Selection;
 import java.util.List;
@@ -85,14 +87,29 @@ final class BigtableRequests {
   }
 
   static ReadRowsRequest.Builder read(String table, Selection selection) {
+    var rest = selection.toBuilder().clearMaxVersions().clearValuePattern().build();
     checkArgument(
-        selection.toBuilder().clearMaxVersions().build().equals(Selection.getDefaultInstance()),
-        "a read may select only a number of versions");
-    return ReadRowsRequest.newBuilder()
-        .setTableName(TABLES + table)
-        .setFilter(
-            RowFilter.newBuilder()
-                .setCellsPerColumnLimitFilter(Math.max(selection.getMaxVersions(), 1)));
+        rest.equals(Selection.getDefaultInstance()),
+        "a read may select only a number of versions, and a pattern of their values");
+    var filter =
+        RowFilter.newBuilder()
+            .setCellsPerColumnLimitFilter(Math.max(selection.getMaxVersions(), 1))
+            .build();
+    if (selection.hasValuePattern()) {
+      var values = RowFilter.newBuilder().setValueRegexFilter(whole(selection.getValuePattern()));
+      var both = RowFilter.Chain.newBuilder().addFilters(filter).addFilters(values);
+      filter = RowFilter.newBuilder().setChain(both).build();
+    }
+    return ReadRowsRequest.newBuilder().setTableName(TABLES + table).setFilter(filter);
+  }
+
+  /** Bigtable's patterns must match all of a value. */
+  private static ByteString whole(Pattern pattern) {
+    return pattern.getAnywhere()
+        ? ByteString.copyFromUtf8("\\C*(?:")
+            .concat(pattern.getRegex())
+            .concat(ByteString.copyFromUtf8(")\\C*"))
+        : pattern.getRegex();
   }
 
   private static List<Mutation> mutationsOf(Change change) {

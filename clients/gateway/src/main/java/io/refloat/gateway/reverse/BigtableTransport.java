@@ -5,9 +5,12 @@ import com.google.bigtable.v2.ReadRowsRequest;
 import com.google.bigtable.v2.ReadRowsResponse;
 import com.google.protobuf.ByteString;
 import io.grpc.CallOptions;
+import io.grpc.ClientInterceptor;
+import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.stub.ClientCalls;
+import io.grpc.stub.MetadataUtils;
 import io.grpc.stub.StreamObserver;
 import io.refloat.client.ClientOptions;
 import io.refloat.client.routing.RequestFailure;
@@ -15,9 +18,11 @@ import io.refloat.client.routing.RequestFailure.Reason;
 import io.refloat.environment.Backoff;
 import io.refloat.environment.Environment;
 import io.refloat.gateway.calls.CallMemory;
+import io.refloat.gateway.calls.GatewayCall;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.RowTransport;
+import io.refloat.protocol.access.OnBehalfOf;
 import io.refloat.protocol.data.Change;
 import io.refloat.protocol.data.Get;
 import io.refloat.protocol.data.Got;
@@ -47,11 +52,25 @@ public final class BigtableTransport implements RowTransport {
 
   private final List<Address> gateways;
   private final GrpcNetwork network;
+  private final ClientInterceptor headers;
   private final AtomicInteger turn = new AtomicInteger();
 
   public BigtableTransport(List<Address> gateways, GrpcNetwork network) {
+    this(gateways, network, new Metadata());
+  }
+
+  private BigtableTransport(List<Address> gateways, GrpcNetwork network, Metadata headers) {
+    this.headers = MetadataUtils.newAttachHeadersInterceptor(headers);
     this.gateways = gateways;
     this.network = network;
+  }
+
+  /** A gateway believes the name only without TLS. */
+  @Override
+  public RowTransport onBehalfOf(OnBehalfOf caller) {
+    var named = new Metadata();
+    named.put(GatewayCall.NAME, caller.getName());
+    return new BigtableTransport(gateways, network, named);
   }
 
   @Override
@@ -176,7 +195,7 @@ public final class BigtableTransport implements RowTransport {
     Address gateway = gateways.get(Math.floorMod(turn.getAndIncrement(), gateways.size()));
     var responses = new ArrayList<R>();
     ClientCalls.asyncServerStreamingCall(
-        network.channel(gateway).newCall(method, options.withWaitForReady()),
+        headers.interceptCall(method, options.withWaitForReady(), network.channel(gateway)),
         request,
         new StreamObserver<>() {
           @Override

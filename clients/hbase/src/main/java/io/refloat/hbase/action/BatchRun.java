@@ -2,16 +2,23 @@ package io.refloat.hbase.action;
 
 import com.google.protobuf.ByteString;
 import io.refloat.client.RefloatException;
+import io.refloat.client.RowChange;
+import io.refloat.environment.Callbacks;
 import io.refloat.hbase.call.Call;
 import io.refloat.hbase.call.Work;
+import io.refloat.hbase.mapping.Failures;
 import io.refloat.hbase.mapping.KeyValues;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.hadoop.hbase.client.CheckAndMutate;
 import org.apache.hadoop.hbase.client.Mutation;
+import org.apache.hadoop.hbase.client.Result;
 import org.apache.hadoop.hbase.client.Row;
 import org.apache.hadoop.hbase.client.RowMutations;
 import org.jspecify.annotations.Nullable;
@@ -26,10 +33,14 @@ public final class BatchRun {
 
   /** Is told once of each action, unless the call ends first. */
   public interface Outcomes {
+    /** On any thread, a network's too, and perhaps after the call has ended. */
     void succeeded(int index, Object answer);
 
     void failed(int index, Throwable failure);
   }
+
+  /** A row's present step, and those after it. */
+  private record Running(ByteString row, RowSteps steps, RowSteps.Step step) {}
 
   private final Call call;
   private final List<? extends Row> actions;
@@ -39,8 +50,8 @@ public final class BatchRun {
   /** Rows whose later actions are not sent, since they could overtake one that may yet happen. */
   private final Map<ByteString, Throwable> stopped = new HashMap<>();
 
+  private final AtomicInteger rowsRunning = new AtomicInteger();
   private int begun;
-  private int rowsRunning;
 
   private BatchRun(Call call, List<? extends Row> actions, Outcomes outcomes) {
     this.call = call;
@@ -66,50 +77,93 @@ public final class BatchRun {
           .add(begun, action);
       bytes += bytesOf(action);
     }
-    rowsRunning = rows.size();
+    rowsRunning.set(rows.size());
     if (rows.isEmpty()) {
       ended.complete(true);
     } else {
-      call.sendTogether(() -> rows.forEach(this::beginStep));
+      call.sendTogether(() -> beginRows(rows));
     }
   }
 
-  private void beginStep(ByteString row, RowSteps steps) {
+  /** Most steps are one change, and need no futures but the client's. */
+  private void beginRows(Map<ByteString, RowSteps> rows) {
+    var changes = new ArrayList<RowChange>(rows.size());
+    var plain = new ArrayList<Running>(rows.size());
+    rows.forEach(
+        (row, steps) -> {
+          var first = new Running(row, steps, Objects.requireNonNull(steps.next()));
+          RowChange change = stopped.containsKey(row) ? null : first.step.asPlainChange();
+          if (change == null) {
+            begin(first);
+          } else {
+            changes.add(change);
+            plain.add(first);
+          }
+        });
+    var answers = call.writeAll(changes).iterator();
+    for (Running first : plain) {
+      Callbacks.whenDone(
+          answers.next(), (written, failure) -> answered(first, Result.EMPTY_RESULT, failure));
+    }
+  }
+
+  private void beginNext(ByteString row, RowSteps steps) {
     RowSteps.Step step = steps.next();
     if (step == null) {
-      if (--rowsRunning == 0) {
-        beginPart();
-      }
-      return;
+      endRow();
+    } else {
+      begin(new Running(row, steps, step));
     }
-    Throwable obstacle = stopped.isEmpty() ? null : stopped.get(row);
+  }
+
+  private void begin(Running running) {
+    Throwable obstacle = stopped.get(running.row);
     CompletableFuture<?> answer =
         obstacle == null
-            ? call.start(it -> step.work().start(it))
+            ? call.start(it -> running.step.work().start(it))
             : CompletableFuture.failedFuture(obstacle);
-    call.whenDone(
-        answer,
-        (value, failure) -> {
-          endStep(row, steps, step, value, failure);
-          beginStep(row, steps);
+    Callbacks.whenDone(answer, (value, failure) -> answered(running, value, failure));
+  }
+
+  /** On any thread. Most rows end here, since a step for each would keep waking the caller. */
+  private void answered(Running running, Object answer, @Nullable Throwable failure) {
+    if (failure == null && running.steps.isEmpty()) {
+      succeed(running.step, answer);
+      endRow();
+      return;
+    }
+    call.takeStep(
+        () -> {
+          if (failure == null) {
+            succeed(running.step, answer);
+          } else {
+            fail(running, Failures.unwrap(failure));
+          }
+          beginNext(running.row, running.steps);
         });
   }
 
-  private void endStep(
-      ByteString row,
-      RowSteps steps,
-      RowSteps.Step step,
-      Object answer,
-      @Nullable Throwable failure) {
-    if (failure == null) {
-      step.members().forEach(it -> outcomes.succeeded(it.index(), answer));
-    } else if (isOwnFault(failure) && step.members().size() > 1) {
-      steps.takeApart(step);
-    } else {
-      step.members().forEach(it -> outcomes.failed(it.index(), failure));
-      if (!isOwnFault(failure)) {
-        stopped.put(row, failure);
-      }
+  /** On any thread. */
+  private void endRow() {
+    if (rowsRunning.decrementAndGet() == 0) {
+      call.takeStep(this::beginPart);
+    }
+  }
+
+  private void succeed(RowSteps.Step step, Object answer) {
+    for (RowSteps.Placed member : step.members()) {
+      outcomes.succeeded(member.index(), answer);
+    }
+  }
+
+  private void fail(Running running, Throwable failure) {
+    if (isOwnFault(failure) && running.step.members().size() > 1) {
+      running.steps.takeApart(running.step);
+      return;
+    }
+    running.step.members().forEach(it -> outcomes.failed(it.index(), failure));
+    if (!isOwnFault(failure)) {
+      stopped.put(running.row, failure);
     }
   }
 

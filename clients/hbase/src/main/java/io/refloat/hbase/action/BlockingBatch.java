@@ -7,17 +7,20 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.apache.hadoop.hbase.client.RetriesExhaustedWithDetailsException;
 import org.apache.hadoop.hbase.client.Row;
 
 /** A batch that leaves each action's answer, or its exception, in an array. */
 public final class BlockingBatch implements BatchRun.Outcomes {
   private final TableCalls calls;
-  private final Object[] results;
 
-  private BlockingBatch(TableCalls calls, Object[] results) {
+  /** Apart from the caller's array, which must not change once the call has ended. */
+  private final AtomicReferenceArray<Object> known;
+
+  private BlockingBatch(TableCalls calls, int actions) {
     this.calls = calls;
-    this.results = results;
+    known = new AtomicReferenceArray<>(actions);
   }
 
   /** If it is interrupted, the actions whose outcomes are unknown have null. */
@@ -27,10 +30,12 @@ public final class BlockingBatch implements BatchRun.Outcomes {
       throw new IllegalArgumentException("argument results must be the same size as argument list");
     }
     List<Row> actions = List.copyOf(given);
-    Arrays.fill(results, null);
+    var batch = new BlockingBatch(calls, actions.size());
     try {
-      calls.await(BatchRun.of(actions, new BlockingBatch(calls, results)));
+      calls.await(BatchRun.of(actions, batch));
+      Arrays.setAll(results, batch.known::get);
     } catch (IOException e) {
+      Arrays.setAll(results, batch.known::get);
       if (Thread.currentThread().isInterrupted()) {
         throw e;
       }
@@ -57,11 +62,11 @@ public final class BlockingBatch implements BatchRun.Outcomes {
 
   @Override
   public void succeeded(int index, Object answer) {
-    results[index] = answer;
+    known.setRelease(index, answer);
   }
 
   @Override
   public void failed(int index, Throwable failure) {
-    results[index] = Failures.toHBase(failure, calls.name());
+    known.setRelease(index, Failures.toHBase(failure, calls.name()));
   }
 }

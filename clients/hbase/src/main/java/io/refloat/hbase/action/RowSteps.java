@@ -1,6 +1,9 @@
 package io.refloat.hbase.action;
 
+import io.refloat.client.RowChange;
 import io.refloat.hbase.call.Work;
+import io.refloat.hbase.write.RowWrite;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -28,6 +31,19 @@ final class RowSteps {
           ? Actions.any(members.get(0).action())
           : Actions.together(members.stream().map(it -> (Mutation) it.action()).toList());
     }
+
+    /** Null unless it is one put or delete that needs no read. */
+    @Nullable RowChange asPlainChange() {
+      Row action = members.get(0).action();
+      if (members.size() > 1 || !(action instanceof Put || action instanceof Delete)) {
+        return null;
+      }
+      try {
+        return RowWrite.asPlainChange((Mutation) action);
+      } catch (IOException | RuntimeException refused) {
+        return null; // its work fails in the same way
+      }
+    }
   }
 
   private final Deque<Step> steps = new ArrayDeque<>(1);
@@ -49,6 +65,11 @@ final class RowSteps {
   @Nullable Step next() {
     endGathering();
     return steps.poll();
+  }
+
+  /** Whether {@link #next} has given them all. */
+  boolean isEmpty() {
+    return steps.isEmpty();
   }
 
   /** Has the members of a step that was refused tried alone. Deletes go last, to hide the puts. */

@@ -5,6 +5,7 @@ import io.refloat.client.Admin;
 import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatException;
+import io.refloat.client.RefloatException.Code;
 import io.refloat.client.Row;
 import io.refloat.client.RowChange;
 import io.refloat.client.Scan;
@@ -70,6 +71,26 @@ final class NamespaceCalls {
       throw new NamespaceNotFoundException(name);
     }
     return found;
+  }
+
+  /** A caller that may not read the list of namespaces is left to its grants on tables. */
+  void requireFor(TableName table) throws IOException {
+    String name = table.getNamespaceAsString();
+    if (!all().containsKey(name) && cluster.ask(NamespaceCalls::mayList)) {
+      throw new NamespaceNotFoundException(name);
+    }
+  }
+
+  private static boolean mayList(Admin admin) {
+    try {
+      admin.table(TABLE);
+      return true;
+    } catch (RefloatException e) {
+      if (e.code() != Code.NOT_FOUND && e.code() != Code.PERMISSION_DENIED) {
+        throw e;
+      }
+      return e.code() == Code.NOT_FOUND;
+    }
   }
 
   public List<String> listNamespaces() throws IOException {

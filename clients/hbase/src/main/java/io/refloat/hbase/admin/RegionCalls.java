@@ -47,9 +47,7 @@ final class RegionCalls {
 
   public void split(TableName table) throws IOException {
     cluster.requireEnabled(table);
-    for (HRegionLocation location : regions.of(table)) {
-      halve(location.getRegion());
-    }
+    halve(table, infosOf(regions.of(table)));
   }
 
   public void split(TableName table, byte @Nullable [] key) throws IOException {
@@ -68,7 +66,7 @@ final class RegionCalls {
   public void splitRegion(byte[] name, byte @Nullable [] key) throws IOException {
     RegionInfo region = regions.named(name);
     if (key == null) {
-      halve(region);
+      halve(region.getTable(), List.of(region));
     } else if (region.containsRow(key)) {
       split(region.getTable(), key);
     } else {
@@ -77,13 +75,25 @@ final class RegionCalls {
     }
   }
 
-  /** As in HBase, a region with too little in files stays whole. */
-  private void halve(RegionInfo region) throws IOException {
-    TableName table = region.getTable();
-    for (ByteString key :
-        cluster.ask(table, (admin, name) -> admin.cutKeys(name, Regions.startOf(region), 2))) {
-      split(table, key.toByteArray());
+  /** As in HBase, a region with too little in files is flushed, and may stay whole even then. */
+  private void halve(TableName table, List<RegionInfo> whole) throws IOException {
+    boolean hasFlushed = false;
+    for (RegionInfo region : whole) {
+      List<ByteString> middle = middleOf(region);
+      if (middle.isEmpty() && !hasFlushed) {
+        flush(table);
+        hasFlushed = true;
+        middle = middleOf(region);
+      }
+      for (ByteString key : middle) {
+        split(table, key.toByteArray());
+      }
     }
+  }
+
+  private List<ByteString> middleOf(RegionInfo region) throws IOException {
+    return cluster.ask(
+        region.getTable(), (admin, name) -> admin.cutKeys(name, Regions.startOf(region), 2));
   }
 
   public void mergeRegions(byte[] first, byte[] second, boolean forcibly) throws IOException {

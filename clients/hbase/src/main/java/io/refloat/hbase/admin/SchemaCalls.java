@@ -66,7 +66,7 @@ final class SchemaCalls {
 
   private void create(TableDescriptor table, List<ByteString> splitKeys) throws IOException {
     List<Family> families = Descriptors.familiesOf(table);
-    namespaces.getNamespaceDescriptor(table.getTableName().getNamespaceAsString());
+    namespaces.requireFor(table.getTableName());
     cluster.run(
         table.getTableName(),
         name ->

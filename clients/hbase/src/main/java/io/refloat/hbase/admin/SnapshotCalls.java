@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.TableNotFoundException;
 import org.apache.hadoop.hbase.client.SnapshotDescription;
 import org.apache.hadoop.hbase.client.SnapshotType;
 import org.apache.hadoop.hbase.snapshot.RestoreSnapshotException;
@@ -48,7 +49,9 @@ final class SnapshotCalls {
     if (cluster.ask(admin -> admin.snapshot(name)).isPresent()) {
       throw new SnapshotExistsException("Snapshot '" + name + "' already exists", snapshot);
     }
-    if (!cluster.tables().containsKey(snapshot.getTableName())) {
+    try {
+      cluster.table(snapshot.getTableName());
+    } catch (TableNotFoundException e) {
       throw new SnapshotCreationException(
           "Table '" + snapshot.getTableName() + "' doesn't exist", snapshot);
     }
@@ -80,7 +83,7 @@ final class SnapshotCalls {
     if (find(snapshot).isEmpty()) {
       throw new SnapshotDoesNotExistException(new SnapshotDescription(snapshot));
     }
-    namespaces.getNamespaceDescriptor(table.getNamespaceAsString());
+    namespaces.requireFor(table);
     cluster.run(table, name -> OperationRequest.cloneTable(snapshot, name));
   }
 

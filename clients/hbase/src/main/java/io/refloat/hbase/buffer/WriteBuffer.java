@@ -146,7 +146,7 @@ final class WriteBuffer {
             sends.execute(
                 () ->
                     Callbacks.whenDone(
-                        AsyncBatch.start(calls, batch.mutations, batch.answers),
+                        AsyncBatch.start(calls.paced(), batch.mutations, batch.answers),
                         (ended, never) -> batch.ended.complete(true))));
   }
 }

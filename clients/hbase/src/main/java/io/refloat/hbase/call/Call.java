@@ -6,15 +6,15 @@ import io.refloat.client.Row;
 import io.refloat.client.RowChange;
 import io.refloat.client.Table;
 import io.refloat.client.WriteResult;
-import io.refloat.environment.Callbacks;
 import io.refloat.hbase.mapping.Failures;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +44,15 @@ public final class Call {
 
   public CompletableFuture<WriteResult> write(RowChange change) {
     return gathered == null ? rows.writeAsync(change) : gathered.write(change);
+  }
+
+  /** Sends them at once, even within {@link #sendTogether}. It throws nothing. */
+  public List<CompletableFuture<WriteResult>> writeAll(List<RowChange> changes) {
+    try {
+      return changes.isEmpty() ? List.of() : rows.writeAllAsync(changes);
+    } catch (RuntimeException e) {
+      return Collections.nCopies(changes.size(), CompletableFuture.failedFuture(e));
+    }
   }
 
   /** The requests that {@code sender} makes travel in few calls to each server. */
@@ -86,13 +95,9 @@ public final class Call {
     return answer.exceptionallyComposeAsync(failure -> take(step, Failures.unwrap(failure)), steps);
   }
 
-  /** The last step of a chain, which is given the value or the bare failure, and must not throw. */
-  public <T> void whenDone(CompletableFuture<T> answer, BiConsumer<T, @Nullable Throwable> step) {
-    Callbacks.whenDone(
-        answer,
-        (value, failure) ->
-            steps.execute(
-                () -> step.accept(value, failure == null ? null : Failures.unwrap(failure))));
+  /** Any thread may call this. The step must not throw. */
+  public void takeStep(Runnable step) {
+    steps.execute(step);
   }
 
   private static <T, R> R take(Step<T, R> step, T answer) {

@@ -14,10 +14,14 @@ public final class ClusterLink implements AutoCloseable {
   /** The setting that holds the cluster's address, as {@code refloat status} prints it. */
   public static final String CLUSTER = "refloat.cluster";
 
+  /** The name by which the cluster knows this program, without TLS. */
+  public static final String CALLER = "refloat.caller";
+
   private static final Duration FOR_EVER = Duration.ofDays(3_650);
 
   private final Configuration settings;
   private final String address;
+  private final ClientOptions options;
   private final Duration timeout;
   private final RefloatClient client;
   private volatile boolean closed;
@@ -34,6 +38,13 @@ public final class ClusterLink implements AutoCloseable {
             settings.getLong(
                 HConstants.HBASE_CLIENT_OPERATION_TIMEOUT,
                 HConstants.DEFAULT_HBASE_CLIENT_OPERATION_TIMEOUT));
+    try {
+      options =
+          ClientOptions.DEFAULT.withCaller(
+              settings.getTrimmed(CALLER, ClientOptions.DEFAULT.caller()));
+    } catch (IllegalArgumentException e) {
+      throw new DoNotRetryIOException(CALLER + ": " + e.getMessage(), e);
+    }
     try {
       client = connect(timeout);
     } catch (IllegalArgumentException e) {
@@ -107,6 +118,6 @@ public final class ClusterLink implements AutoCloseable {
   }
 
   private RefloatClient connect(Duration patience) {
-    return RefloatClient.connect(address, ClientOptions.DEFAULT.withTimeout(patience));
+    return RefloatClient.connect(address, options.withTimeout(patience));
   }
 }

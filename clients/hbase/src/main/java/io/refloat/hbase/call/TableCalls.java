@@ -17,22 +17,32 @@ import java.util.concurrent.TimeoutException;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.RetriesExhaustedException;
 
-/** Runs {@link Work} on one table within a timeout, and fails with HBase's exceptions. */
-public record TableCalls(ClusterLink link, TableName name, Duration timeout) {
+/**
+ * Runs {@link Work} on one table within a timeout, and fails with HBase's exceptions.
+ *
+ * @param isPaced whether the caller bounds what it has unanswered. It then waits out an overload,
+ *     since HBase's programs leave that to their client. Others would build a backlog with no end
+ */
+public record TableCalls(ClusterLink link, TableName name, Duration timeout, boolean isPaced) {
   /** Where the client has the same timeout it ends the call, since it can say what was wrong. */
   private static final Duration GRACE = Duration.ofSeconds(1);
 
   public TableCalls(ClusterLink link, TableName name) {
-    this(link, name, link.timeout());
+    this(link, name, link.timeout(), false);
   }
 
   public TableCalls withTimeout(Duration timeout) {
-    return new TableCalls(link, name, timeout);
+    return new TableCalls(link, name, timeout, isPaced);
+  }
+
+  public TableCalls paced() {
+    return new TableCalls(link, name, timeout, true);
   }
 
   /** For requests of which each is waited for in a call of its own: the pages of a scan. */
   public Table rows() throws IOException {
-    return link.clientThatWaits(timeout).table(TableNames.toRefloat(name));
+    Table rows = link.clientThatWaits(timeout).table(TableNames.toRefloat(name));
+    return isPaced ? rows.waitingOutOverload() : rows;
   }
 
   /** Does the work on this thread. After a timeout or an interrupt, no write is sent again. */

@@ -63,6 +63,10 @@ public final class Failures {
     if (failure.code() == RefloatException.Code.ABORTED && Thread.currentThread().isInterrupted()) {
       return causedBy(failure, new InterruptedIOException(message));
     }
+    if (failure.effect() == RefloatException.Effect.UNKNOWN) {
+      // Its retry was refused, but a program would take the refusal to mean that nothing happened.
+      return causedBy(failure, new SocketTimeoutException(message));
+    }
     return causedBy(
         failure,
         switch (failure.code()) {
@@ -71,7 +75,7 @@ public final class Failures {
           case TABLE_DISABLED -> new TableNotEnabledException(table);
           case TIMED_OUT -> new SocketTimeoutException(message);
           case OVERLOADED -> new RegionTooBusyException(message);
-          case STORAGE_FULL -> new QuotaExceededException(message);
+          case STORAGE_FULL, PAUSED -> new QuotaExceededException(message);
           case ROW_TOO_LARGE -> new RowTooBigException(message);
           case PERMISSION_DENIED -> new AccessDeniedException(message);
           // The client has retried already.

@@ -46,6 +46,13 @@ record KeySpan(ByteString low, ByteString high, boolean reversed) {
     return at(wrap(pastIf(reversed, row)));
   }
 
+  /** The part that a scan has passed once it has come to this row, which is in it. */
+  KeySpan through(byte[] row) {
+    return reversed
+        ? new KeySpan(wrap(row), high, true)
+        : new KeySpan(low, wrap(pastIf(true, row)), false);
+  }
+
   KeySpan after(byte[] row) {
     return at(wrap(pastIf(!reversed, row)));
   }

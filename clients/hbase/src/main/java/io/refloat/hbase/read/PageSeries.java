@@ -51,6 +51,11 @@ final class PageSeries {
     return isExhausted;
   }
 
+  /** Whether it is exhausted for want of keys, and not by its limit. */
+  boolean hasReachedEnd() {
+    return isExhausted && received < limit;
+  }
+
   /** Changes nothing, so it may be repeated until its page has been given to {@link #take}. */
   CompletableFuture<Page> fetch() {
     if (unfinished != null) {

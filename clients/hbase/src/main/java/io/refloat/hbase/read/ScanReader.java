@@ -48,7 +48,7 @@ public final class ScanReader {
     trap = new StartKeyTrap(scan);
     results = new ResultQueue(scan);
     wideRows = new WideRows(rows, scan, walk);
-    counts = new ScanCounts(scan);
+    counts = new ScanCounts(rows, scan);
     rowsWanted = scan.getLimit() > 0 ? scan.getLimit() : Long.MAX_VALUE;
     pages =
         new PageSeries(
@@ -90,7 +90,7 @@ public final class ScanReader {
     page = pages.take(fetched);
     used = 0;
     useful = 0;
-    counts.fetched();
+    counts.fetched(page, pages.hasReachedEnd());
   }
 
   /** The next result, or null if the pages so far have no more. If it throws, the scan is over. */

@@ -37,7 +37,7 @@ final class ScanFeed {
     var feed = new ScanFeed(calls, consumer, MoreExecutors.newSequentialExecutor(threads));
     ScanReader reader;
     try {
-      reader = new ScanReader(calls.rows(), scan);
+      reader = new ScanReader(calls.paced().rows(), scan);
     } catch (IOException | RuntimeException e) {
       feed.inTurn(() -> consumer.onError(calls.asynchronous(e)));
       return;

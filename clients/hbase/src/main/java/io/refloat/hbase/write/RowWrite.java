@@ -4,6 +4,7 @@ import io.refloat.client.Cells;
 import io.refloat.client.ColumnTest;
 import io.refloat.client.MissingFamilyException;
 import io.refloat.client.Row;
+import io.refloat.client.RowChange;
 import io.refloat.client.ValueTooLargeException;
 import io.refloat.client.WriteResult;
 import io.refloat.hbase.call.Call;
@@ -49,6 +50,14 @@ public final class RowWrite {
             request.getAction() instanceof RowMutations several
                 ? several.getMutations()
                 : List.of((Mutation) request.getAction()));
+  }
+
+  /** The change that {@link #start} would send, or null if there is more to do, or nothing. */
+  public static @Nullable RowChange asPlainChange(Mutation mutation) throws IOException {
+    var edit = new RowEdit(mutation.getRow(), List.of(mutation));
+    return !edit.isEmpty() && edit.deltas().isEmpty() && edit.needsNoRead()
+        ? PlannedChange.byServers(edit).change()
+        : null;
   }
 
   public CompletableFuture<Written> start(Call call) throws IOException {

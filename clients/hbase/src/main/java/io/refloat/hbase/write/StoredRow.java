@@ -75,19 +75,19 @@ final class StoredRow {
     long millis =
         old.map(it -> it.timestamp() > now ? it.timestamp() + 1 : LATEST_TIMESTAMP)
             .orElse(delta.cell().getTimestamp());
-    if (isHidden(column, millis)) {
-      return (counters, values) -> PlannedChange.cell(change, column, now, value);
-    }
-    // A server tells only the newest version's timestamp, so one that it picks beneath is
-    // estimated.
-    if (millis != LATEST_TIMESTAMP || reachesIntoFuture(column, checkedMillis)) {
+    if (millis != LATEST_TIMESTAMP) {
       RowEdit.put(change, column, millis, value);
-      long told = millis == LATEST_TIMESTAMP ? now : millis;
-      return (counters, values) -> PlannedChange.cell(change, column, told, value);
+      return (counters, values) -> PlannedChange.cell(change, column, millis, value);
     }
-    change
-        .putNewest(column.family(), column.qualifier(), value)
-        .readTimestamp(column.family(), column.qualifier());
+    if (isHidden(column, millis)) {
+      change.readPickedTime();
+    } else if (reachesIntoFuture(column, checkedMillis)) {
+      change.put(column.family(), column.qualifier(), value).readPickedTime();
+    } else {
+      change
+          .putNewest(column.family(), column.qualifier(), value)
+          .readTimestamp(column.family(), column.qualifier());
+    }
     return (counters, values) -> PlannedChange.cell(change, column, counters.next(), value);
   }
 

@@ -44,6 +44,7 @@ import org.apache.hadoop.hbase.client.AsyncAdmin;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptor;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.apache.hadoop.hbase.client.Connection;
+import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.client.RegionInfo;
 import org.apache.hadoop.hbase.client.SnapshotDescription;
 import org.apache.hadoop.hbase.client.TableDescriptor;
@@ -226,6 +227,20 @@ class AdminTest {
     admin.deleteSnapshot("monday");
     assertThatThrownBy(() -> admin.deleteSnapshot("monday"))
         .isInstanceOf(SnapshotDoesNotExistException.class);
+  }
+
+  @Test
+  void aRegionWhoseRowsAreAllInMemoryIsSplitInTheMiddle() throws Exception {
+    TableName table = create("unflushed");
+    List<Put> rows =
+        IntStream.range(0, 10_000)
+            .mapToObj(i -> new Put(HBaseApiCluster.key(i)).addColumn(F, F, new byte[50]))
+            .toList();
+    connection.getTable(table).put(rows);
+
+    admin.split(table);
+
+    assertThat(admin.getRegions(table)).hasSize(2);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.refloat.hbase.HBaseApiCluster;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
@@ -41,6 +42,7 @@ final class RealHBase implements AutoCloseable {
           "jdk.internal.misc");
 
   private final Process process;
+  private final Path ticking;
   final Connection connection;
 
   RealHBase(Path folder) throws IOException {
@@ -50,8 +52,9 @@ final class RealHBase implements AutoCloseable {
       site.writeXml(out);
     }
     Path log = INSTALLED.resolve("hbase.log");
+    ticking = folder.resolve("ticking");
     process =
-        new ProcessBuilder(commandFor(folder))
+        new ProcessBuilder(commandFor(folder, ticking))
             .redirectErrorStream(true)
             .redirectOutput(log.toFile())
             .start();
@@ -65,6 +68,12 @@ final class RealHBase implements AutoCloseable {
     settings.setInt("hbase.client.pause", 20);
     settings.setInt("hbase.client.retries.number", 3); // a filter that throws is tried again
     connection = ConnectionFactory.createConnection(settings, HBaseApiCluster.USER);
+  }
+
+  /** Lets HBase's clock tick within a batch of writes, until the result is closed. */
+  Closeable letClockTick() throws IOException {
+    Files.createFile(ticking);
+    return () -> Files.delete(ticking);
   }
 
   /** Waits until the table holds no delete marker, and no version past its family's limit. */
@@ -121,8 +130,8 @@ final class RealHBase implements AutoCloseable {
     }
   }
 
-  /** The tests' classes are there for {@link EveryOtherCell}. */
-  private static List<String> commandFor(Path folder) {
+  /** The tests' classes are there for {@link EveryOtherCell} and {@link StandingClock}. */
+  private static List<String> commandFor(Path folder, Path ticking) {
     var command = new ArrayList<>(List.of(INSTALLED.resolve("java").toString(), "-Xmx1g"));
     command.addAll(
         List.of("-XX:+PerfDisableSharedMem", "-Djava.net.preferIPv4Stack=true", "-Dlevel=INFO"));
@@ -130,7 +139,7 @@ final class RealHBase implements AutoCloseable {
     Path tests = Path.of("target", "test-classes").toAbsolutePath();
     command.addAll(
         List.of("-cp", "%s:%s:%s/lib/*:%s".formatted(folder, INSTALLED, INSTALLED, tests)));
-    command.addAll(List.of("org.apache.hadoop.hbase.master.HMaster", "start"));
+    command.addAll(List.of(StandingClock.class.getName(), ticking.toString()));
     return command;
   }
 }

@@ -4,10 +4,12 @@ import static org.apache.hadoop.hbase.util.Bytes.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.hbase.HBaseApiCluster;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.apache.hadoop.hbase.TableName;
@@ -19,11 +21,13 @@ import org.apache.hadoop.hbase.client.Connection;
 import org.apache.hadoop.hbase.client.Get;
 import org.apache.hadoop.hbase.client.Increment;
 import org.apache.hadoop.hbase.client.Operation;
+import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.client.RowMutations;
 import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -87,6 +91,42 @@ class SameAnswersAsHBaseTest {
     assertThat(both.unanswered)
         .as("requests that HBase failed or we refused")
         .isLessThan(both.asked / 30);
+  }
+
+  /**
+   * HBase reads its clock once for a check's puts and again for its increments. So it gives them
+   * one timestamp or two, as its clock happens to tick. Ours is always the first of these answers.
+   */
+  @Test
+  void aCheckedPutAndIncrementShareATimestampAsHBasesDoUnlessItsClockTicks() throws Exception {
+    var both = new BothStores(TableName.valueOf("tick"));
+    var theirs = new HashSet<Integer>();
+    Closeable ticking = hbase.letClockTick();
+    try (ticking) {
+      for (int i = 0; theirs.size() < 2 && i < 20_000; i++) {
+        theirs.add(versionsLeftByACheckedPutAndIncrement(both.theirs, i));
+      }
+    }
+
+    assertThat(theirs).containsExactlyInAnyOrder(1, 2);
+    for (int i = -300; i < 0; i++) {
+      assertThat(versionsLeftByACheckedPutAndIncrement(both.theirs, i)).isEqualTo(1);
+      assertThat(versionsLeftByACheckedPutAndIncrement(both.ours, i)).isEqualTo(1);
+    }
+  }
+
+  private static int versionsLeftByACheckedPutAndIncrement(Table table, int number)
+      throws IOException {
+    byte[] row = toBytes(number);
+    byte[] family = toBytes(Dice.FAMILIES.get(2));
+    var putAndIncrement =
+        RowMutations.of(
+            List.of(
+                new Put(row).addColumn(family, row, toBytes(1L)),
+                new Increment(row).addColumn(family, row, 1)));
+    table.checkAndMutate(
+        CheckAndMutate.newBuilder(row).ifNotExists(family, row).build(putAndIncrement));
+    return table.get(new Get(row).readAllVersions()).size();
   }
 
   private static final class BothStores {

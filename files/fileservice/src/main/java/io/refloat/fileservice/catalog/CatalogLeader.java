@@ -5,6 +5,7 @@ import io.grpc.Status;
 import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Metrics;
+import io.refloat.fileservice.catalog.batches.FileBatches;
 import io.refloat.fileservice.catalog.raft.CatalogLeadership;
 import io.refloat.fileservice.catalog.state.CatalogState;
 import io.refloat.fileservice.catalog.state.CatalogWire;
@@ -65,6 +66,7 @@ final class CatalogLeader implements AutoCloseable {
   private final long ticksBetweenCalls;
   private final NodeChangeFeed news;
   private final AcknowledgedLengths acknowledged;
+  private final FileBatches files;
   private final Repair repair;
   private final List<Metrics.Gauge> gauges;
   private final Network network;
@@ -102,9 +104,11 @@ final class CatalogLeader implements AutoCloseable {
     this.news = new NodeChangeFeed(leadership.state(), liveness, environment);
     this.acknowledged =
         new AcknowledgedLengths(leadership, settings.timeouts(), network, environment);
+    this.files = new FileBatches(leadership, environment);
     this.repair =
         new Repair(
             leadership,
+            files,
             self,
             settings.replaceAfter(),
             CopysetPlanner.USUAL_COPYSETS_PER_NODE,
@@ -143,6 +147,10 @@ final class CatalogLeader implements AutoCloseable {
   MessageLite write(Command.Builder command)
       throws InterruptedException, ExecutionException, TimeoutException {
     return environment.await(leadership.submit(command), patience);
+  }
+
+  FileBatches files() {
+    return files;
   }
 
   CatalogState confirmedState() throws InterruptedException, ExecutionException, TimeoutException {

@@ -21,6 +21,7 @@ import io.refloat.protocol.control.HostingGrpc;
 import io.refloat.protocol.files.AdvanceGenerationReply;
 import io.refloat.protocol.files.CatalogAdminGrpc;
 import io.refloat.protocol.files.CatalogGrpc;
+import io.refloat.protocol.files.ChangeFilesRequest;
 import io.refloat.protocol.files.EntryReply;
 import io.refloat.protocol.files.GenerationReply;
 import io.refloat.protocol.files.GenerationRequest;
@@ -31,16 +32,20 @@ import io.refloat.protocol.files.LocateRequest;
 import io.refloat.protocol.files.LookupFilesReply;
 import io.refloat.protocol.files.LookupFilesRequest;
 import io.refloat.protocol.files.LookupRequest;
+import io.refloat.protocol.files.Outcome;
+import io.refloat.protocol.files.OutcomeList;
 import io.refloat.protocol.files.OutcomeReply;
 import io.refloat.protocol.files.RetireReply;
 import io.refloat.protocol.files.group.Command;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -106,11 +111,7 @@ public final class CatalogService {
         (leader, request) -> leader.listLost(request.getAfter(), limitOf(request)));
     read(routes, CatalogGrpc.getGenerationMethod(), CatalogService::generation);
 
-    write(
-        routes,
-        CatalogGrpc.getCommitFileMethod(),
-        Command.Builder::setCommitFile,
-        OutcomeReply.class);
+    changeFile(routes, CatalogGrpc.getCommitFileMethod(), Command.Builder::setCommitFile);
     write(
         routes,
         CatalogGrpc.getCreateLogMethod(),
@@ -128,9 +129,10 @@ public final class CatalogService {
         CatalogGrpc.getAcceptCutOffMethod(),
         Command.Builder::setAcceptCutOff,
         OutcomeReply.class);
+    add(routes, CatalogGrpc.getChangeFilesMethod(), this::changeFiles);
     add(routes, CatalogGrpc.getEndLogsMethod(), CatalogLeader::endLogs);
     write(routes, CatalogGrpc.getTrimMethod(), Command.Builder::setTrim, OutcomeReply.class);
-    write(routes, CatalogGrpc.getDeleteMethod(), Command.Builder::setDelete, OutcomeReply.class);
+    changeFile(routes, CatalogGrpc.getDeleteMethod(), Command.Builder::setDelete);
     write(
         routes,
         CatalogGrpc.getAdvanceGenerationMethod(),
@@ -159,6 +161,21 @@ public final class CatalogService {
             replyType.cast(leader.write(asCommand.apply(Command.newBuilder(), request))));
   }
 
+  /** With no thread for each call, since a flush of every shard makes thousands at once. */
+  private <Q> void changeFile(
+      Routes routes,
+      MethodDescriptor<Q, OutcomeReply> method,
+      BiFunction<Command.Builder, Q, Command.Builder> asCommand) {
+    addRelay(routes, method);
+    routes.add(
+        method,
+        request ->
+            requireLeader()
+                .files()
+                .submit(asCommand.apply(Command.newBuilder(), request))
+                .thenApply(outcome -> OutcomeReply.newBuilder().setOutcome(outcome).build()));
+  }
+
   private <Q, R> void read(
       Routes routes, MethodDescriptor<Q, R> method, BiFunction<CatalogState, Q, R> query) {
     add(routes, method, (leader, request) -> query.apply(leader.confirmedState(), request));
@@ -170,12 +187,8 @@ public final class CatalogService {
         method,
         environment,
         request -> {
-          CatalogLeader leader = ready();
-          if (leader == null) {
-            throw Status.UNAVAILABLE.withDescription("not the leader").asRuntimeException();
-          }
           try {
-            return handler.handle(leader, request);
+            return handler.handle(requireLeader(), request);
           } catch (TimeoutException e) {
             throw Status.UNAVAILABLE.withDescription(e.getMessage()).asRuntimeException();
           }
@@ -233,6 +246,14 @@ public final class CatalogService {
 
   boolean isLeading() {
     return ready() != null;
+  }
+
+  private CatalogLeader requireLeader() {
+    CatalogLeader leader = ready();
+    if (leader == null) {
+      throw Status.UNAVAILABLE.withDescription("not the leader").asRuntimeException();
+    }
+    return leader;
   }
 
   private @Nullable CatalogLeader ready() {
@@ -298,6 +319,22 @@ public final class CatalogService {
               : CatalogWire.replyWith(null));
     }
     return reply.build();
+  }
+
+  private OutcomeList changeFiles(CatalogLeader leader, ChangeFilesRequest request)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    if (request.getCommitsCount() + request.getDeletesCount() > MAX_LISTED) {
+      throw new IllegalArgumentException("at most " + MAX_LISTED + " files are changed at a time");
+    }
+    List<Command> commands =
+        Stream.concat(
+                request.getCommitsList().stream().map(it -> Command.newBuilder().setCommitFile(it)),
+                request.getDeletesList().stream().map(it -> Command.newBuilder().setDelete(it)))
+            .map(Command.Builder::build)
+            .toList();
+    List<Outcome> outcomes =
+        environment.await(leader.files().submitAll(commands), settings.timeouts().storageOutage());
+    return OutcomeList.newBuilder().addAllOutcomes(outcomes).build();
   }
 
   private static int limitOf(ListRequest request) {

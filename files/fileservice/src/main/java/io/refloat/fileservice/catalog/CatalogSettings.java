@@ -15,7 +15,7 @@ import java.util.Set;
  * @param listen where it listens, if that differs
  * @param members the whole group, itself included. Once the catalog exists, it knows its members
  *     itself, and this list only has to lead to them
- * @param snapshotEvery the number of changes between two snapshots
+ * @param snapshotEvery the least number of changes between two snapshots
  * @param replaceAfter how long a file node must be dead before its copies are made again elsewhere
  * @param rack empty if it is not known
  * @param firstVersion the cluster version at which a new catalog begins

@@ -218,6 +218,9 @@ final class CopyMaker {
         asked.add(node.name());
         countedOn.add(node);
         ask(new Ask(node, 0));
+        if (purpose != Purpose.FILE) {
+          nodes.network().prepareLane(node.address(), CopiesGrpc.getAppendMethod());
+        }
       }
     }
 

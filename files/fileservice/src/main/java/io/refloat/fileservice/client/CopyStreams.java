@@ -21,7 +21,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
  */
 final class CopyStreams implements CopyStream.Observer {
   private final Environment environment;
-  private final NodeDirectory nodes;
   private final PeerHealth health;
   private final OpenSegment segment;
   private final Runnable news;
@@ -53,14 +52,23 @@ final class CopyStreams implements CopyStream.Observer {
     }
   }
 
+  /** For a log, whose many small appends go by lanes. */
   CopyStreams(NodeDirectory nodes, OpenSegment segment, Runnable news) {
+    this(nodes, segment, true, news);
+  }
+
+  /** A file is written once, to any nodes, so connections of its own would not pay. */
+  static CopyStreams ofFile(NodeDirectory nodes, OpenSegment segment, Runnable news) {
+    return new CopyStreams(nodes, segment, false, news);
+  }
+
+  private CopyStreams(NodeDirectory nodes, OpenSegment segment, boolean ofLog, Runnable news) {
     this.environment = nodes.environment();
-    this.nodes = nodes;
     this.health = nodes.health();
     this.segment = segment;
     this.news = news;
     for (OpenSegment.Grant grant : segment.grants()) {
-      streams.add(new CopyStream(nodes, segment.id(), grant, this));
+      streams.add(new CopyStream(nodes, segment.id(), grant, ofLog, this));
     }
   }
 
@@ -94,8 +102,6 @@ final class CopyStreams implements CopyStream.Observer {
   void send(Frames frames, boolean sync) {
     long offset = sent.length();
     long now = environment.nanos();
-    // Calls share a stream that lasts for about a second, so they gain only if they come often.
-    boolean asCalls = sync && now - progressAtNanos < nodes.timeouts().lag().toNanos();
     sent = sent.plus(frames.range());
     if (inFlight.isEmpty()) {
       progressAtNanos = now;
@@ -108,11 +114,7 @@ final class CopyStreams implements CopyStream.Observer {
             .setFreesRoom(offset < reserveBytes)
             .build();
     for (CopyStream stream : streams) {
-      if (asCalls && !frames.range().isEmpty()) {
-        stream.sendQuickly(batch, offset);
-      } else {
-        stream.send(batch);
-      }
+      stream.send(batch);
     }
   }
 
@@ -126,7 +128,7 @@ final class CopyStreams implements CopyStream.Observer {
     streams.forEach(stream -> stream.send(empty));
   }
 
-  /** Takes in the copies' replies, and repeats the calls that have had none. */
+  /** Takes in the copies' replies. */
   void advance() {
     long now = environment.nanos();
     for (Batch batch : inFlight) {
@@ -144,10 +146,6 @@ final class CopyStreams implements CopyStream.Observer {
         && copiesWith(inFlight.getFirst()) == streams.size()) {
       lastDelayNanos = now - inFlight.getFirst().sentAtNanos;
       stored = inFlight.removeFirst().through;
-    }
-    if (!inFlight.isEmpty()) {
-      boolean isLate = now - inFlight.getFirst().sentAtNanos > nodes.timeouts().lag().toNanos() / 2;
-      streams.forEach(stream -> stream.repeatCall(isLate));
     }
   }
 

@@ -1,14 +1,14 @@
 package io.refloat.fileservice.client;
 
+import com.google.common.collect.Lists;
 import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
+import io.refloat.environment.Feature;
 import io.refloat.environment.SilentNodes;
 import io.refloat.environment.Timeouts;
 import io.refloat.environment.clock.ClockReading;
 import io.refloat.fileservice.catalog.client.CatalogClient;
 import io.refloat.fileservice.catalog.state.VersionCounter;
-import io.refloat.fileservice.segment.FrameRange;
-import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.Network;
@@ -16,8 +16,6 @@ import io.refloat.protocol.files.CatalogAdminGrpc;
 import io.refloat.protocol.files.CatalogStatus;
 import io.refloat.protocol.files.CatalogStatusRequest;
 import io.refloat.protocol.files.EntryReply;
-import io.refloat.protocol.files.Id;
-import io.refloat.protocol.files.ListLostReply;
 import io.refloat.protocol.files.Log;
 import io.refloat.protocol.files.Retirement;
 import io.refloat.protocol.files.Segment;
@@ -30,10 +28,9 @@ import io.refloat.storage.LogReader;
 import io.refloat.storage.LogWriter;
 import io.refloat.storage.LossConsent;
 import io.refloat.storage.LostData;
+import io.refloat.storage.ReadTotals;
 import io.refloat.storage.SharedStorage;
 import io.refloat.storage.Side;
-import io.refloat.storage.StorageException;
-import io.refloat.storage.StorageException.Reason;
 import io.refloat.storage.StorageNode;
 import io.refloat.storage.StoragePath;
 import io.refloat.storage.StorageSpace;
@@ -42,25 +39,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.slf4j.event.Level;
 
 /**
  * A client of the file service. Connecting asks nobody; the first call that needs an answer waits.
  */
 public final class FileService implements SharedStorage {
-  private static final Logger logger = LoggerFactory.getLogger(FileService.class);
-  private static final Duration SLOW_FENCE = Duration.ofMillis(30);
-  private static final int LOST_PAGE = 4096;
-
-  /** A page in which to look for one lost name, which thousands of salvages may each do. */
-  private static final int NEIGHBOURS = 32;
+  private static final int DELETES_IN_A_CALL = 1_024;
 
   private final CompletableFuture<@Nullable Void> closed = new CompletableFuture<>();
   private final List<String> addresses;
@@ -68,9 +56,10 @@ public final class FileService implements SharedStorage {
   private final NamespaceClient names;
   private final FileLookups lookups;
   private final Retries retries;
-  private final FenceCalls fences;
   private final FollowedLengths followed;
   private final Sealer sealer;
+  private final ListedLosses losses;
+  private final LogFencer fencer;
 
   private FileService(
       List<Address> catalogMembers,
@@ -86,9 +75,11 @@ public final class FileService implements SharedStorage {
     names = new NamespaceClient(catalog, patience);
     lookups = new FileLookups(environment, names);
     retries = new Retries(environment, patience);
-    fences = new FenceCalls(nodes, names);
+    var fences = new FenceCalls(nodes, names);
     followed = new FollowedLengths(nodes, names);
     sealer = new Sealer(nodes, names, fences, followed);
+    losses = new ListedLosses(nodes, names, sealer);
+    fencer = new LogFencer(nodes, names, retries, fences, sealer, losses, this::readSpan);
   }
 
   public static FileService connect(List<Address> catalogMembers) {
@@ -136,6 +127,11 @@ public final class FileService implements SharedStorage {
   @Override
   public List<String> addresses() {
     return addresses;
+  }
+
+  @Override
+  public ReadTotals readTotals() {
+    return nodes.readTotals();
   }
 
   @Override
@@ -208,23 +204,17 @@ public final class FileService implements SharedStorage {
 
   @Override
   public FencedLog fenceLog(StoragePath path) {
-    return retries.call(() -> fenceOnce(path, false)).toFencedLog();
+    return fencer.fence(path, false);
   }
 
   @Override
   public FencedLog fenceExistingLog(StoragePath path) {
-    return retries.call(() -> fenceOnce(path, true)).toFencedLog();
+    return fencer.fence(path, true);
   }
 
-  /** With every segment sealed, the mark is all that is left to do. */
   @Override
   public List<FencedLog.Span> prepareFence(StoragePath path) {
-    return fences
-        .lookUp(path)
-        .map(log -> new SegmentChain(path, log))
-        .flatMap(chain -> sealer.seal(chain, chain.open()))
-        .map(chain -> chain.sealedPart().spans())
-        .orElse(List.of());
+    return fencer.prepare(path);
   }
 
   /**
@@ -242,51 +232,17 @@ public final class FileService implements SharedStorage {
 
   @Override
   public Optional<String> whyWriterMayGoOn(StoragePath log) {
-    return lostSegmentsOf(log).stream()
-        .filter(it -> !it.hasSealed())
-        .flatMap(it -> sealer.whyWriterMayGoOn(it).stream())
-        .findFirst();
+    return losses.whyWriterMayGoOn(log);
   }
 
   @Override
   public void acceptLoss(Set<StoragePath> paths, LossConsent consent) {
-    var lost = new TreeMap<String, List<Segment>>();
-    lostAmong(paths).forEach(it -> lost.put(it.getPath(), it.getSegmentsList()));
-    // The list is in the leader's memory, and a restart since the order may have emptied it.
-    paths.stream()
-        .map(StoragePath::name)
-        .sorted()
-        .forEach(it -> lost.computeIfAbsent(it, this::segmentsOf));
-    List<Segment> segments = lost.values().stream().flatMap(List::stream).toList();
-    new GivenUpNodes(names).record(segments, consent.silentNodes(), nodes);
-    new GivenUpSegments(names).record(lost, () -> nodes.newId().random());
-    if (consent.writersAreOff()) {
-      segments.stream()
-          .filter(it -> !it.hasSealed())
-          .forEach(new LeaseExpiry(nodes, names)::recordStopped);
-    }
-  }
-
-  private List<Segment> segmentsOf(String path) {
-    EntryReply entry = names.lookUp(new StoragePath(path));
-    return entry.hasFile() ? List.of(entry.getFile()) : entry.getLog().getSegmentsList();
+    losses.accept(paths, consent);
   }
 
   @Override
   public void acceptCutOff(Set<StoragePath> paths) {
-    lostAmong(paths).stream()
-        .filter(it -> it.getCutOffCount() > 0)
-        .forEach(it -> names.acceptCutOff(it.getPath()));
-  }
-
-  private List<ListLostReply.Name> lostAmong(Set<StoragePath> paths) {
-    var lost = new ArrayList<ListLostReply.Name>();
-    List<ListLostReply.Name> page = names.listLost("", LOST_PAGE);
-    while (!page.isEmpty()) {
-      page.stream().filter(it -> paths.contains(new StoragePath(it.getPath()))).forEach(lost::add);
-      page = names.listLost(page.getLast().getPath(), LOST_PAGE);
-    }
-    return lost;
+    losses.acceptCutOff(paths);
   }
 
   @Override
@@ -296,7 +252,7 @@ public final class FileService implements SharedStorage {
 
   @Override
   public FencedLog salvageLog(StoragePath path) {
-    return retries.call(() -> salvageOnce(path));
+    return fencer.salvage(path);
   }
 
   @Override
@@ -305,12 +261,12 @@ public final class FileService implements SharedStorage {
   }
 
   private List<FileRemains> salvageFileOnce(StoragePath path) {
-    List<Segment> lost = lostSegmentsOf(path);
-    if (lost.isEmpty()) {
+    List<Segment> segments = losses.of(path);
+    if (segments.isEmpty()) {
       return SharedStorage.super.salvageFile(path);
     }
-    var file = new ReplicatedFileReader(nodes, lookups, retries, path, lost.getFirst());
-    return SegmentSalvage.of(path, lost.getFirst(), nodes, names).stretchesOf(file);
+    var file = new ReplicatedFileReader(nodes, lookups, retries, path, segments.getFirst());
+    return SegmentSalvage.of(path, segments.getFirst(), nodes, names).stretchesOf(file);
   }
 
   @Override
@@ -328,22 +284,7 @@ public final class FileService implements SharedStorage {
 
   @Override
   public List<LostData> listLost(String after, int limit) {
-    return names.listLost(after, limit).stream()
-        .map(
-            name ->
-                new LostData(
-                    new StoragePath(name.getPath()),
-                    name.getSegmentsList().stream().map(FileService::entriesOf).toList(),
-                    name.getCutOffList().stream()
-                        .map(it -> new LostData.Entries(it.getFirst(), it.getEnd()))
-                        .toList()))
-        .toList();
-  }
-
-  private static LostData.Entries entriesOf(Segment segment) {
-    return segment.hasSealed()
-        ? new LostData.Entries(segment.getSealed().getFirst(), segment.getSealed().getEnd())
-        : LostData.Entries.ALL;
+    return losses.list(after, limit);
   }
 
   @Override
@@ -352,13 +293,15 @@ public final class FileService implements SharedStorage {
     if (entry.hasFile()) {
       names.delete(path, entry.getFile().getId());
     } else if (entry.hasLog()) {
-      var chain = new SegmentChain(path, entry.getLog());
-      if (!chain.isFinal()) {
-        dropLostSegments(chain);
-      }
-      Optional<SegmentChain> fenced =
-          chain.isFinal() ? Optional.of(chain) : retries.call(() -> fenceForDeletion(chain.ref()));
-      fenced.ifPresent(it -> names.delete(path, it.log().getId()));
+      fencer.delete(new SegmentChain(path, entry.getLog()));
+    }
+  }
+
+  @Override
+  public void deleteAll(List<StoragePath> paths) {
+    for (List<StoragePath> some : Lists.partition(paths, DELETES_IN_A_CALL)) {
+      (nodes.allows(Feature.BATCHES_OF_FILES) ? names.deleteFilesAmong(some) : some)
+          .forEach(this::delete);
     }
   }
 
@@ -436,107 +379,5 @@ public final class FileService implements SharedStorage {
     followed.close();
     nodes.close();
     closed.complete(null);
-  }
-
-  /** No fence could get past them. The mark comes first, lest their writer go on in another. */
-  private void dropLostSegments(SegmentChain doomed) {
-    List<Segment> empty =
-        lostSegmentsOf(doomed.path()).stream()
-            .filter(doomed.open()::contains)
-            .map(it -> OpenSegment.sealed(SegmentId.of(it.getId()), FrameRange.EMPTY, List.of()))
-            .toList();
-    if (!empty.isEmpty() && fences.markForDeletion(doomed.ref()).isPresent()) {
-      names.seal(doomed.ref(), empty);
-    }
-  }
-
-  private List<Segment> lostSegmentsOf(StoragePath path) {
-    String name = path.name();
-    String after = name.substring(0, name.length() - 1);
-    while (after.compareTo(name) < 0) {
-      List<ListLostReply.Name> page = names.listLost(after, NEIGHBOURS);
-      for (ListLostReply.Name lost : page) {
-        if (lost.getPath().equals(name)) {
-          return lost.getSegmentsList();
-        }
-      }
-      after = page.size() < NEIGHBOURS ? name : page.getLast().getPath();
-    }
-    return List.of();
-  }
-
-  private FencedLog salvageOnce(StoragePath path) {
-    if (!names.lookUp(path).hasLog()) {
-      return FencedLog.NOTHING;
-    }
-    var marked = new SegmentChain(path, fences.mark(path, false));
-    List<Segment> lost = lostSegmentsOf(path);
-    List<Id> lostIds = lost.stream().map(Segment::getId).toList();
-    SegmentChain chain = requireFinal(marked, sealer.salvage(marked, lost));
-    return chain.withGaps(
-        0,
-        it ->
-            lostIds.contains(it.getId())
-                ? SegmentSalvage.of(path, it, nodes, names).frames()
-                : List.of(allOf(chain, it)));
-  }
-
-  /**
-   * What was lost and is no longer listed may have been mended, or just forgotten. Only a read can
-   * tell, and one that fails also has it listed again for the next attempt.
-   */
-  private FrameRange allOf(SegmentChain chain, Segment segment) {
-    FrameRange all = SegmentChain.framesOf(segment);
-    if (!all.isEmpty() && new GivenUpSegments(names).contains(segment)) {
-      Locator locator = Locators.ofSpan(chain.path(), chain.log(), segment);
-      var span = new FencedLog.Span(all.first(), all.end(), all.length(), locator);
-      try (LogReader reader = readSpan(chain.path(), span)) {
-        LogReader.Next next;
-        do {
-          next = reader.next(retries.patience());
-        } while (!(next instanceof LogReader.End));
-      }
-    }
-    return all;
-  }
-
-  private SegmentChain fenceOnce(StoragePath path, boolean mustExist) {
-    long start = nodes.environment().nanos();
-    var marked = new SegmentChain(path, fences.mark(path, mustExist));
-    Duration marking = nodes.environment().since(start);
-    SegmentChain sealed = marked.isFinal() ? marked : sealRest(marked);
-    Duration took = nodes.environment().since(start);
-    logger
-        .atLevel(took.compareTo(SLOW_FENCE) > 0 ? Level.INFO : Level.DEBUG)
-        .log(
-            "Fenced {} in {} ms: {} to mark it, and the rest to seal {} segments",
-            path,
-            took.toMillis(),
-            marking.toMillis(),
-            marked.open().size());
-    return sealed;
-  }
-
-  /** Empty if somebody else has deleted it. */
-  private Optional<SegmentChain> fenceForDeletion(LogRef doomed) {
-    return fences
-        .markForDeletion(doomed)
-        .map(log -> new SegmentChain(doomed.path(), log))
-        .map(marked -> marked.isFinal() ? marked : sealRest(marked));
-  }
-
-  private SegmentChain sealRest(SegmentChain marked) {
-    return requireFinal(marked, sealer.seal(marked, marked.open()));
-  }
-
-  private static SegmentChain requireFinal(SegmentChain marked, Optional<SegmentChain> sealed) {
-    return sealed
-        .filter(SegmentChain::isFinal)
-        .orElseThrow(
-            () ->
-                new StorageException(
-                    Reason.UNAVAILABLE,
-                    marked.ref()
-                        + " was deleted in mid-fence, or the catalog has passed over a seal"));
   }
 }

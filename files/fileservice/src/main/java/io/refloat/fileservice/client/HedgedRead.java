@@ -159,7 +159,12 @@ final class HedgedRead {
     long start = nodes.environment().nanos();
     lastAskedNanos = start;
     CompletableFuture<ReadReply> call = nodes.read(node, request.build());
-    call.thenRun(() -> nodes.health().recordRead(node, nodes.environment().since(start)));
+    call.thenAccept(
+        reply -> {
+          Duration took = nodes.environment().since(start);
+          nodes.health().recordRead(node, took);
+          nodes.countRead(reply.getFrames().size(), took);
+        });
     asked.add(node.name());
     calls.add(call);
     answers.expect(node, call);

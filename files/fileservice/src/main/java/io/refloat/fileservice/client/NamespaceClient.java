@@ -6,6 +6,7 @@ import io.refloat.protocol.files.AcceptCutOffRequest;
 import io.refloat.protocol.files.AddSegmentsRequest;
 import io.refloat.protocol.files.AdvanceGenerationRequest;
 import io.refloat.protocol.files.CatalogGrpc;
+import io.refloat.protocol.files.ChangeFilesRequest;
 import io.refloat.protocol.files.CommitFileRequest;
 import io.refloat.protocol.files.CreateLogRequest;
 import io.refloat.protocol.files.DeleteRequest;
@@ -25,6 +26,7 @@ import io.refloat.storage.StorageException;
 import io.refloat.storage.StorageException.Reason;
 import io.refloat.storage.StoragePath;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 
 /** The catalog's calls as methods, with each refusal turned into a {@link StorageException}. */
@@ -128,6 +130,32 @@ record NamespaceClient(CatalogClient catalog, Duration patience) {
   void delete(StoragePath path, Id id) {
     var request = DeleteRequest.newBuilder().setPath(path.name()).setId(id);
     check(path, call(CatalogGrpc.getDeleteMethod(), request.build()).getOutcome());
+  }
+
+  /** Deletes those of the paths that are files, in two calls, and returns those that are logs. */
+  List<StoragePath> deleteFilesAmong(List<StoragePath> paths) {
+    var lookup = LookupFilesRequest.newBuilder().setLogsToo(true);
+    paths.forEach(path -> lookup.addPaths(path.name()));
+    List<EntryReply> entries =
+        call(CatalogGrpc.getLookupFilesMethod(), lookup.build()).getEntriesList();
+    var request = ChangeFilesRequest.newBuilder();
+    var logs = new ArrayList<StoragePath>();
+    for (int i = 0; i < paths.size(); i++) {
+      EntryReply entry = entries.get(i);
+      if (entry.hasFile()) {
+        request.addDeletesBuilder().setPath(paths.get(i).name()).setId(entry.getFile().getId());
+      } else if (entry.hasLog()) {
+        logs.add(paths.get(i));
+      }
+    }
+    if (request.getDeletesCount() > 0) {
+      List<Outcome> outcomes =
+          call(CatalogGrpc.getChangeFilesMethod(), request.build()).getOutcomesList();
+      for (int i = 0; i < outcomes.size(); i++) {
+        check(new StoragePath(request.getDeletes(i).getPath()), outcomes.get(i));
+      }
+    }
+    return logs;
   }
 
   long generation(String counter) {

@@ -1,5 +1,7 @@
 package io.refloat.fileservice.client;
 
+import static java.util.Objects.requireNonNull;
+
 import io.grpc.MethodDescriptor;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Feature;
@@ -20,6 +22,7 @@ import io.refloat.protocol.files.FollowRequest;
 import io.refloat.protocol.files.NodesReply;
 import io.refloat.protocol.files.ReadReply;
 import io.refloat.protocol.files.ReadRequest;
+import io.refloat.storage.ReadTotals;
 import io.refloat.storage.StorageException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,6 +33,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -50,6 +54,7 @@ final class NodeDirectory implements AutoCloseable {
   private final RandomGenerator ids;
   private final Timeouts timeouts;
   private final PeerHealth health;
+  private final AtomicReference<ReadTotals> readTotals = new AtomicReference<>(ReadTotals.NONE);
   private final RetryPatience.Tries creations;
   private final Map<Address, ReadQueue> reads = new ConcurrentHashMap<>();
   private final FreeSpace freeSpace;
@@ -98,6 +103,14 @@ final class NodeDirectory implements AutoCloseable {
 
   WriterLease lease() {
     return lease;
+  }
+
+  void countRead(int bytes, Duration took) {
+    readTotals.accumulateAndGet(new ReadTotals(1, bytes, took.toNanos()), ReadTotals::plus);
+  }
+
+  ReadTotals readTotals() {
+    return requireNonNull(readTotals.get());
   }
 
   PeerHealth health() {
@@ -246,7 +259,11 @@ final class NodeDirectory implements AutoCloseable {
 
   CompletableFuture<ReadReply> read(FileNodeInfo node, ReadRequest request) {
     return reads
-        .computeIfAbsent(node.address(), at -> new ReadQueue(network, at, timeouts.diskCall()))
+        .computeIfAbsent(
+            node.address(),
+            at ->
+                new ReadQueue(
+                    network, at, timeouts.diskCall(), network.threadOf(at, environment).tasks()))
         .read(request);
   }
 

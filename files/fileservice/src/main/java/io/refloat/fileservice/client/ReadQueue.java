@@ -1,6 +1,7 @@
 package io.refloat.fileservice.client;
 
 import io.grpc.Status;
+import io.refloat.environment.SerialTask;
 import io.refloat.fileservice.segment.WireBytes;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
@@ -14,17 +15,19 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The reads from one file node. A small read costs far less than the call that carries it, and
- * shards that have just been opened make thousands at once. So those that come while the node is
- * busy with earlier ones go together in the next call; a lone read waits for nothing. Those that a
- * slow node hands back go first in the next. Thread-safe.
+ * shards that have just been opened make thousands at once. So all that have come by the time that
+ * the connection's thread gets to them go in one call. They wait for an earlier call's answer only
+ * if the node has many to answer. Those that a slow node hands back go first in the next.
+ * Thread-safe.
  */
 final class ReadQueue {
 
-  private static final int CALLS_AT_ONCE = 2;
+  private static final int CALLS_AT_ONCE = 8;
   private static final int READS_PER_CALL = 128;
   private static final int FULL_CALL_BYTES = 1 << 20;
   private static final int SMALL_BYTES = 128 << 10;
@@ -32,6 +35,7 @@ final class ReadQueue {
   private final Network network;
   private final Address node;
   private final Duration timeout;
+  private final SerialTask sending;
 
   // Guarded by this.
   private final Deque<Read> waiting = new ArrayDeque<>();
@@ -39,7 +43,8 @@ final class ReadQueue {
 
   private record Read(ReadRequest request, CompletableFuture<ReadReply> reply) {}
 
-  ReadQueue(Network network, Address node, Duration timeout) {
+  ReadQueue(Network network, Address node, Duration timeout, Executor ofConnection) {
+    sending = new SerialTask(ofConnection, this::sendWhileThereIsRoom);
     this.timeout = timeout;
     this.network = network;
     this.node = node;
@@ -54,7 +59,7 @@ final class ReadQueue {
     synchronized (this) {
       waiting.add(read);
     }
-    sendIfThereIsRoom();
+    sending.schedule();
     return read.reply();
   }
 
@@ -62,11 +67,13 @@ final class ReadQueue {
     return request.getLimit() - request.getOffset();
   }
 
-  private void sendIfThereIsRoom() {
-    List<Read> reads = beginCall();
-    if (reads.isEmpty()) {
-      return;
+  private void sendWhileThereIsRoom() {
+    for (List<Read> reads = beginCall(); !reads.isEmpty(); reads = beginCall()) {
+      send(reads);
     }
+  }
+
+  private void send(List<Read> reads) {
     var request = ReadManyRequest.newBuilder();
     reads.forEach(read -> request.addReads(read.request()));
     network
@@ -104,7 +111,7 @@ final class ReadQueue {
         }
       }
     }
-    sendIfThereIsRoom();
+    sendWhileThereIsRoom();
     for (int i = 0; i < reads.size(); i++) {
       answer(reads.get(i), reply.getResults(i));
     }

@@ -161,7 +161,7 @@ final class ReplicatedFileWriter implements FileWriter {
   private CopyStreams sendBatch(boolean sync) {
     if (streams == null) {
       streams =
-          new CopyStreams(
+          CopyStreams.ofFile(
               nodes,
               retries.call(() -> maker.create(CopyMaker.Purpose.FILE, node -> true)),
               news::raise);

@@ -32,8 +32,7 @@ import org.slf4j.LoggerFactory;
 /**
  * A log's writer. Its {@link #step} sends batches to every copy of the current segment,
  * acknowledges what all have synced, and moves to a spare when a copy lags or fails or the segment
- * is full. It has no thread: a step runs on whichever network thread has brought an entry or an
- * answer.
+ * is full. Steps run on the network's loop for logs.
  *
  * <p>A segment always begins with the first entry that is unacknowledged, and nothing is
  * acknowledged from a segment once it is left. So wherever a fence cuts each segment, the chain has
@@ -106,7 +105,7 @@ final class ReplicatedLogWriter implements LogWriter {
     this.stallLimit = stallLimit;
     this.longestSilence = nodes.timeouts().stall();
     this.patience = new RetryPatience(longestSilence, longestSilence.multipliedBy(4));
-    this.steps = new SerialTask(nodes.network().afterTurn(environment), this::stepOrEnd);
+    this.steps = new SerialTask(nodes.network().logLoop(environment), this::stepOrEnd);
     this.spares = new SpareSegments(nodes);
     this.tokens = new TokenChecks(nodes);
     this.allocator =
@@ -278,7 +277,8 @@ final class ReplicatedLogWriter implements LogWriter {
     if (!ticking.getAndSet(true)) {
       Duration tick = nodes.timeouts().lagCheck();
       environment.after(
-          queue.bytes() == 0 ? tick : environment.stretched(tick, MOST_TICKS_AT_ONCE),
+          environment.untilRound(
+              queue.bytes() == 0 ? tick : environment.stretched(tick, MOST_TICKS_AT_ONCE)),
           () -> {
             ticking.set(false);
             // A step would wake a second thread, and between two appends it has nothing to do.

@@ -13,7 +13,7 @@ import java.util.function.Function;
  * Makes one call for requests that come at about the same time. Nobody joins a call that has begun,
  * so each answer is as fresh as that of a call of its own. Thread-safe.
  */
-final class RequestBatcher<Q, R> {
+public final class RequestBatcher<Q, R> {
   private static final Duration LINGER = Duration.ofMillis(1);
 
   private final Environment environment;
@@ -26,7 +26,7 @@ final class RequestBatcher<Q, R> {
   private boolean sending;
 
   /** Which requests share a call. */
-  enum Gathering {
+  public enum Gathering {
     /** Those that came during the call before, which bounds the load. */
     ONE_CALL_AT_A_TIME,
     /** Those of one millisecond, so that none waits for a call that is lost. */
@@ -36,7 +36,7 @@ final class RequestBatcher<Q, R> {
   private record Waiting<Q, R>(Q request, CompletableFuture<R> reply) {}
 
   /** The {@code call} blocks, and gives a reply for each request, in order. */
-  RequestBatcher(
+  public RequestBatcher(
       Environment environment,
       Gathering gathering,
       int mostInACall,
@@ -48,7 +48,7 @@ final class RequestBatcher<Q, R> {
   }
 
   /** Never blocks. */
-  CompletableFuture<R> begin(Q request) {
+  public CompletableFuture<R> begin(Q request) {
     var reply = new CompletableFuture<R>();
     if (enqueue(new Waiting<>(request, reply))) {
       Runnable start = () -> environment.start("batcher", this::sendUntilNobodyWaits);

@@ -65,7 +65,7 @@ final class Sealer {
     List<Testimony> heard = revocation.hearAll();
     return heard.size() + revocation.unreadable().size() == asked
         && SealChoice.from(heard, open).isEmpty()
-        && !isEmptySpare(open, heard);
+        && !isEmptySpareAlone(open, heard);
   }
 
   /** Empty if a salvage of that lost segment could make sure that its writer has stopped. */
@@ -122,13 +122,17 @@ final class Sealer {
           .setUnused(true)
           .build();
     }
-    List<Testimony> heard = new TokenRevocation(nodes, calls, listed, _ -> true).hearEnough();
-    if (SealChoice.from(heard, listed).isEmpty() && isEmptySpare(listed, heard)) {
-      return withUnheard(OpenSegment.sealed(id, FrameRange.EMPTY, List.of()), listed, heard)
-          .addAllKeepers(listed.getKeepersList())
-          .build();
+    List<Testimony> heard;
+    Segment segment;
+    try (LengthRecall.Inquiry inquiry = recall.expect()) {
+      heard = new TokenRevocation(nodes, calls, listed, _ -> true).hearEnough();
+      if (SealChoice.from(heard, listed).isEmpty() && isEmptySpare(listed, heard, inquiry)) {
+        return withUnheard(OpenSegment.sealed(id, FrameRange.EMPTY, List.of()), listed, heard)
+            .addAllKeepers(listed.getKeepersList())
+            .build();
+      }
+      segment = withUnrecorded(listed, heard, chain.log().getLengthsMayLag(), inquiry);
     }
-    Segment segment = withUnrecorded(listed, heard, chain.log().getLengthsMayLag());
     SealChoice choice = SealChoice.from(heard, segment).orElseThrow(() -> refusal(segment, heard));
     // A witness answers from memory, and its disk may be unable to supply what it has said.
     List<Testimony> rest =
@@ -146,7 +150,8 @@ final class Sealer {
    * Adds what others know to have been acknowledged. Nobody is asked in the usual case, in which
    * two witnesses have spoken, and the catalog has been hearing them and recording all along.
    */
-  private Segment withUnrecorded(Segment listed, List<Testimony> heard, boolean recordMayLag) {
+  private Segment withUnrecorded(
+      Segment listed, List<Testimony> heard, boolean recordMayLag, LengthRecall.Inquiry inquiry) {
     SegmentId id = SegmentId.of(listed.getId());
     long least = Math.max(listed.getAcknowledged(), followed.lengthOf(id));
     SealChoice choice = SealChoice.from(heard, listed).orElse(null);
@@ -154,16 +159,22 @@ final class Sealer {
         && (recordMayLag
             || choice.witnesses() < 2
             || heard.stream().map(Testimony::node).anyMatch(nodes::isSilent))) {
-      least = Math.max(least, recall.acknowledgedOf(id, choice.witnesses()));
+      least = Math.max(least, inquiry.acknowledgedOf(id, choice.witnesses()));
     }
     return listed.toBuilder().setAcknowledged(least).build();
   }
 
-  private boolean isEmptySpare(Segment open, List<Testimony> heard) {
+  private boolean isEmptySpareAlone(Segment open, List<Testimony> heard) {
+    try (LengthRecall.Inquiry inquiry = recall.expect()) {
+      return isEmptySpare(open, heard, inquiry);
+    }
+  }
+
+  private boolean isEmptySpare(Segment open, List<Testimony> heard, LengthRecall.Inquiry inquiry) {
     SegmentId id = SegmentId.of(open.getId());
     return keepers.proveEmpty(open, heard)
         && followed.lengthOf(id) == 0
-        && recall.acknowledgedOf(id, 0) == 0;
+        && inquiry.acknowledgedOf(id, 0) == 0;
   }
 
   /** Whether a witness stands for the choice, and no copy knows of more that was acknowledged. */

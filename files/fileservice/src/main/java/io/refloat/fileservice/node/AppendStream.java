@@ -9,11 +9,11 @@ import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.protocol.ByteViews;
 import io.refloat.protocol.files.AppendReply;
 import io.refloat.protocol.files.AppendRequest;
+import io.refloat.protocol.lanes.LanePort;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
@@ -21,8 +21,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One writer's stream to one copy. The network thread only queues requests. A disk thread takes all
- * that have queued, writes them, syncs once and answers once: that is the group commit.
+ * One writer's stream to one copy. Requests are only queued as they arrive. A turn takes all that
+ * have queued, writes them, syncs once and answers once: that is the group commit. On a lane the
+ * turns run on the thread that reads, so an append wakes one thread. Otherwise they need a disk
+ * thread. A revoke never waits for either.
  */
 final class AppendStream extends ServerCall.Listener<AppendRequest> {
   private static final Logger log = LoggerFactory.getLogger(AppendStream.class);
@@ -34,19 +36,16 @@ final class AppendStream extends ServerCall.Listener<AppendRequest> {
 
   private final ServerCall<AppendRequest, AppendReply> call;
   private final Host host;
+  private final Executor turns;
 
   // Guarded by this.
   private List<AppendRequest> queued = new ArrayList<>();
-
-  /** Waits for the first of those, if that came as a call. */
-  private @Nullable CompletableFuture<AppendReply> caller;
-
   private long queuedBytes;
   private boolean inputEnded;
-  private boolean diskThreadBusy;
+  private boolean isTurnDue;
 
-  // Used by one disk thread at a time.
-  private volatile @Nullable Target target;
+  // Used by one turn at a time.
+  private @Nullable Target target;
   private FrameRange written = FrameRange.EMPTY;
   private long syncedLength;
   private boolean ended;
@@ -57,7 +56,6 @@ final class AppendStream extends ServerCall.Listener<AppendRequest> {
       CopyStore store,
       CopyFolder folder,
       Executor diskThreads,
-      Map<SegmentId, AppendStream> open,
       Runnable onStreamEnded) {}
 
   private record Target(SegmentId segment, LiveCopy copy, CopyFile file, Preallocation padding) {}
@@ -65,6 +63,8 @@ final class AppendStream extends ServerCall.Listener<AppendRequest> {
   AppendStream(ServerCall<AppendRequest, AppendReply> call, Host host) {
     this.call = call;
     this.host = host;
+    this.turns =
+        Objects.requireNonNullElse(call.getAttributes().get(LanePort.THREAD), host.diskThreads());
     call.sendHeaders(new Metadata());
     call.request(1);
   }
@@ -80,36 +80,7 @@ final class AppendStream extends ServerCall.Listener<AppendRequest> {
     if (room) {
       call.request(1);
     }
-    wakeDiskThread();
-  }
-
-  /** Takes one message that came as a call. Its writer repeats it on the stream if this fails. */
-  static CompletableFuture<AppendReply> appendOne(Host host, AppendRequest request) {
-    SegmentId segment = SegmentId.of(request.getSegment());
-    if (!request.hasOffset() || !request.getSync()) {
-      throw new IllegalArgumentException("such an append needs an offset and a sync");
-    }
-    AppendStream stream = host.open().get(segment);
-    Target to = stream == null ? null : stream.target;
-    if (stream == null || to == null || to.copy.token() != request.getToken()) {
-      throw FileNodeErrors.tokenGone(segment);
-    }
-    return stream.queueCall(request);
-  }
-
-  private CompletableFuture<AppendReply> queueCall(AppendRequest request) {
-    var reply = new CompletableFuture<AppendReply>();
-    synchronized (this) {
-      // It must not fill the queue, since only a message of the stream can stop that from reading.
-      if (inputEnded || !queued.isEmpty() || request.getFrames().size() >= MAX_QUEUED_BYTES) {
-        throw FileNodeErrors.unavailable("the stream is busy or over");
-      }
-      queued.add(request);
-      queuedBytes += request.getFrames().size();
-      caller = reply;
-    }
-    wakeDiskThread();
-    return reply;
+    askForTurn();
   }
 
   @Override
@@ -117,7 +88,7 @@ final class AppendStream extends ServerCall.Listener<AppendRequest> {
     synchronized (this) {
       inputEnded = true;
     }
-    wakeDiskThread();
+    askForTurn();
   }
 
   @Override
@@ -129,19 +100,19 @@ final class AppendStream extends ServerCall.Listener<AppendRequest> {
     return queuedBytes < MAX_QUEUED_BYTES && queued.size() < MAX_QUEUED_REQUESTS;
   }
 
-  private void wakeDiskThread() {
+  private void askForTurn() {
     synchronized (this) {
-      if (diskThreadBusy) {
+      if (isTurnDue) {
         return;
       }
-      diskThreadBusy = true;
+      isTurnDue = true;
     }
     takeTurn();
   }
 
   private void takeTurn() {
     try {
-      host.diskThreads().execute(this::serveQueued);
+      turns.execute(this::serveQueued);
     } catch (RejectedExecutionException e) {
       end(Status.UNAVAILABLE.withDescription("the node is shutting down"));
     }
@@ -150,37 +121,32 @@ final class AppendStream extends ServerCall.Listener<AppendRequest> {
   /** Serves one group, then goes to the back of the line so that no stream holds a thread. */
   private void serveQueued() {
     List<AppendRequest> group;
-    CompletableFuture<AppendReply> called;
     boolean wasFull;
     boolean last;
     synchronized (this) {
       wasFull = !hasRoom();
       last = inputEnded;
       group = queued;
-      called = caller;
-      caller = null;
       queued = new ArrayList<>();
       queuedBytes = 0;
     }
     if (wasFull) {
       call.request(1);
     }
-    serve(group, called, last);
-    refuse(called);
+    serve(group, last);
     synchronized (this) {
       if (ended || (queued.isEmpty() && !inputEnded)) {
-        diskThreadBusy = ended;
+        isTurnDue = ended;
         return;
       }
     }
     takeTurn();
   }
 
-  private void serve(
-      List<AppendRequest> group, @Nullable CompletableFuture<AppendReply> called, boolean last) {
+  private void serve(List<AppendRequest> group, boolean last) {
     try {
       if (!group.isEmpty() && store(target == null ? open(group.getFirst()) : target, group)) {
-        answer(called, called == null || group.size() > 1);
+        answer();
       }
       if (last && target != null && target.copy.isRevoked()) {
         end(FileNodeErrors.tokenGone(target.segment).getStatus());
@@ -207,7 +173,6 @@ final class AppendStream extends ServerCall.Listener<AppendRequest> {
     }
     CopyFile file = host.folder().open(segment);
     target = new Target(segment, copy, file, new Preallocation(file));
-    host.open().put(segment, this);
     host.store().streamOpened(segment);
     return target;
   }
@@ -224,9 +189,7 @@ final class AppendStream extends ServerCall.Listener<AppendRequest> {
       if (to.copy.recordAcknowledged(acknowledged) && to.copy.forLog()) {
         host.store().unrecorded().put(to.segment, acknowledged.length());
       }
-      if (!isRepeat(request)) {
-        write(to, request);
-      }
+      write(to, request);
       sync |= request.getSync();
     }
     if (sync && (syncedLength == 0 || written.length() > syncedLength)) {
@@ -235,32 +198,13 @@ final class AppendStream extends ServerCall.Listener<AppendRequest> {
     return sync || written.length() > before;
   }
 
-  private boolean isRepeat(AppendRequest request) {
-    return request.hasOffset()
-        && request.getOffset() >= 0
-        && request.getOffset() <= written.length() - request.getFrames().size();
-  }
-
-  private void answer(@Nullable CompletableFuture<AppendReply> called, boolean onTheStream) {
-    AppendReply reply =
+  private void answer() {
+    call.sendMessage(
         AppendReply.newBuilder()
             .setWritten(written.length())
             .setSynced(syncedLength)
             .setFull(host.folder().disk().isFull())
-            .build();
-    if (called != null) {
-      called.complete(reply);
-    }
-    if (onTheStream) {
-      call.sendMessage(reply);
-    }
-  }
-
-  /** Unless it has been answered. */
-  private static void refuse(@Nullable CompletableFuture<AppendReply> called) {
-    if (called != null && !called.isDone()) {
-      called.completeExceptionally(FileNodeErrors.unavailable("the stream is over"));
-    }
+            .build());
   }
 
   private void write(Target to, AppendRequest request) throws IOException {
@@ -295,12 +239,6 @@ final class AppendStream extends ServerCall.Listener<AppendRequest> {
 
   private void end(Status status) {
     ended = true;
-    CompletableFuture<AppendReply> waiting;
-    synchronized (this) {
-      inputEnded = true;
-      waiting = caller;
-    }
-    refuse(waiting);
     if (target != null) {
       release(target);
     }
@@ -309,7 +247,6 @@ final class AppendStream extends ServerCall.Listener<AppendRequest> {
   }
 
   private void release(Target from) {
-    host.open().remove(from.segment, this);
     from.copy.revoke();
     if (!from.copy.forLog()) {
       host.store().forget(from.segment);

@@ -10,6 +10,7 @@ import io.refloat.environment.Environment;
 import io.refloat.environment.Timeouts;
 import io.refloat.environment.clock.ProcessClocks;
 import io.refloat.fileservice.lengths.LengthKeeper;
+import io.refloat.fileservice.segment.CopyDigests;
 import io.refloat.fileservice.segment.FrameRange;
 import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.fileservice.segment.WireBytes;
@@ -45,9 +46,9 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -112,9 +113,7 @@ final class CopiesService implements AutoCloseable {
     this.badSectors = new BadSectors(environment, timeouts, folder);
     this.reads = new ReadCalls(environment, name, folder, searches, scrubber);
     this.writes = new DiskThreads(environment, "write", 64);
-    this.appends =
-        new AppendStream.Host(
-            name, store, folder, writes, new ConcurrentHashMap<>(), streamPermits::release);
+    this.appends = new AppendStream.Host(name, store, folder, writes, streamPermits::release);
     this.urgentFetches = new DiskThreads(environment, "fetch", 16);
     this.repairs = new DiskThreads(environment, "repair", 4);
     this.chores = new DiskThreads(environment, "chore", 2);
@@ -133,11 +132,6 @@ final class CopiesService implements AutoCloseable {
         CopiesGrpc.getCreateMethod(),
         CreateRequest::getNode,
         request -> writes.answer(() -> create(request)));
-    add(
-        routes,
-        CopiesGrpc.getAppendOneMethod(),
-        AppendRequest::getNode,
-        request -> AppendStream.appendOne(appends, request));
     add(routes, CopiesGrpc.getConfirmMethod(), ConfirmRequest::getNode, this::confirm);
     add(routes, CopiesGrpc.getRevokeMethod(), RevokeRequest::getNode, this::revoke);
     add(routes, CopiesGrpc.getRevokeManyMethod(), RevokeManyRequest::getNode, this::revokeMany);
@@ -348,12 +342,13 @@ final class CopiesService implements AutoCloseable {
     }
     var reply = InventoryReply.newBuilder().setStamp(fetcher.stamp());
     int bucket = page;
+    int examined = 0;
     do {
-      store
-          .lengths(bucket)
-          .forEach((segment, length) -> reply.addCopies(segment.withLength(length)));
+      Map<SegmentId, Long> lengths = store.lengths(bucket);
+      CopyDigests.listDiffering(lengths, request, reply);
+      examined += lengths.size();
       bucket = (bucket + 1) % CopyFolder.BUCKETS;
-    } while (bucket % PAGE_BUCKETS != 0 && reply.getCopiesCount() < PAGE_COPIES);
+    } while (bucket % PAGE_BUCKETS != 0 && examined < PAGE_COPIES);
     return reply.setNextPage(bucket).build();
   }
 

@@ -78,7 +78,7 @@ public final class FileNode implements AutoCloseable {
             .build();
     folder.disk().tendBallast(environment);
     heartbeating = environment.startDedicated("heartbeats", () -> heartbeats.run(self, pace));
-    spreadingLengths = environment.start("spread-lengths", heartbeats::spreadLengths);
+    spreadingLengths = environment.startDedicated("spread-lengths", heartbeats::spreadLengths);
   }
 
   public static FileNode start(FileNodeSettings settings) {

@@ -13,8 +13,8 @@ final class Preallocation {
   static final int PAGE_BYTES = 4 << 10;
   static final int STEP_BYTES = 64 << 10;
 
-  /** Larger appends would write each byte twice, and save few syncs. */
-  static final int SMALL_BYTES = 8 << 10;
+  /** Holds a server's usual append. Larger ones would write each byte twice, and gain little. */
+  static final int SMALL_BYTES = 16 << 10;
 
   private final CopyFile file;
   private long framesEnd;

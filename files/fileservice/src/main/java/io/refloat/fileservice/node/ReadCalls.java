@@ -42,7 +42,9 @@ final class ReadCalls implements AutoCloseable {
       Math.min(Runtime.getRuntime().maxMemory() / 3, BufferShares.UNSENT);
 
   private static final int THREADS = 16;
-  private static final Duration QUICK = Duration.ofMillis(20);
+
+  /** About what handing the rest of a call to other threads costs on a busy machine. */
+  private static final Duration QUICK = Duration.ofMillis(1);
 
   /** Well within the shortest timeout that a caller can have. */
   private static final Duration LONGEST_BATCH = Duration.ofMillis(500);

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +39,7 @@ final class DiskBalancer {
   /** Where a segment is to go, and how many bytes that copies. */
   record Move(List<String> copyset, long bytes) {}
 
-  private record Survey(boolean forStrays, SegmentScan sweep, DiskLoads loads) {}
+  private record Survey(boolean forStrays, PlacementScan sweep, DiskLoads loads) {}
 
   /** It rests between passes, and for longer after each that could move nothing. */
   DiskBalancer(CatalogState state, Backoff rest, Environment environment) {
@@ -56,6 +57,11 @@ final class DiskBalancer {
   /** Takes note if the segment is in no copyset. */
   void see(Sealed segment, FileNodeSnapshot fleet) {
     sawStray = sawStray || (!moves.containsKey(segment.id()) && isStray(segment, fleet));
+  }
+
+  /** Takes note if the nodes of some segments are no copyset. */
+  void see(List<String> nodes, FileNodeSnapshot fleet) {
+    sawStray = sawStray || !fleet.copysets().contains(nodes);
   }
 
   Optional<Move> moveOf(SegmentId id) {
@@ -96,7 +102,7 @@ final class DiskBalancer {
       }
     } else if (!now.sweep.isOver()) {
       if (moves.size() < MOST_PLANNED) {
-        now.sweep.advance(segment -> consider(segment, now, fleet, changed));
+        now.sweep.advance(segment -> consider(segment, now, changed));
       }
     } else if (moves.isEmpty() && !(now.forStrays && begin(false, fleet))) {
       endPass();
@@ -107,16 +113,15 @@ final class DiskBalancer {
     var loads = new DiskLoads(fleet, state.namespace());
     sawStray &= !forStrays;
     boolean needed = forStrays || loads.areUneven();
-    survey = needed ? new Survey(forStrays, new SegmentScan(state.namespace()), loads) : null;
+    Predicate<List<String>> wanted = nodes -> !forStrays || !fleet.copysets().contains(nodes);
+    survey =
+        needed ? new Survey(forStrays, new PlacementScan(state.namespace(), wanted), loads) : null;
     restingSinceNanos = environment.nanos();
     return needed;
   }
 
-  private void consider(
-      Sealed segment, Survey now, FileNodeSnapshot fleet, Consumer<SegmentId> changed) {
-    if (segment.frames().isEmpty() || (now.forStrays && !isStray(segment, fleet))) {
-      return;
-    }
+  private void consider(Sealed segment, Survey now, Consumer<SegmentId> changed) {
+
     Optional<List<String>> copyset =
         now.forStrays
             ? now.loads.nearestCopyset(segment)

@@ -5,6 +5,7 @@ import io.refloat.fileservice.catalog.state.NodeTable;
 import io.refloat.fileservice.copysets.Copysets;
 import io.refloat.fileservice.copysets.Spread;
 import io.refloat.fileservice.copysets.Topology;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -69,6 +70,19 @@ record FileNodeSnapshot(
 
   List<NodeRecord> named(List<String> names) {
     return names.stream().map(table::named).filter(Objects::nonNull).toList();
+  }
+
+  boolean isAlive(String name) {
+    NodeRecord node = table.named(name);
+    return node != null && node.alive();
+  }
+
+  int aliveAmong(Collection<String> names) {
+    int alive = 0;
+    for (String name : names) {
+      alive += isAlive(name) ? 1 : 0;
+    }
+    return alive;
   }
 
   /** Whether it is dead, and repair does not wait for it, as it never does for one that retires. */

@@ -1,29 +1,34 @@
 package io.refloat.fileservice.repair;
 
+import com.google.common.primitives.Longs;
 import io.refloat.environment.Environment;
 import io.refloat.fileservice.catalog.raft.CatalogLeadership;
 import io.refloat.fileservice.catalog.state.Namespace;
 import io.refloat.fileservice.catalog.state.NodeRecord;
 import io.refloat.fileservice.catalog.state.StoredSegment.Sealed;
+import io.refloat.fileservice.segment.CopyDigests;
 import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.protocol.files.DeleteCopiesReply;
 import io.refloat.protocol.files.HeldCopy;
 import io.refloat.protocol.files.InventoryReply;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.LongAdder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * Compares what file nodes hold with what the catalog lists. That finds the copies which a wiped or
- * rolled-back disk lacks, and those which nobody needs.
+ * rolled-back disk lacks, and those which nobody needs. A node lists only the copies about which
+ * the {@link CopyDigests} differ, so a sound disk costs the catalog next to nothing.
  */
 record InventoryChecker(
     CatalogLeadership leadership,
@@ -33,10 +38,7 @@ record InventoryChecker(
     Environment environment) {
   private static final Logger log = LoggerFactory.getLogger(InventoryChecker.class);
 
-  /** The catalog has no index by node, so each pass over it is shared by many. */
-  private static final int NODES_IN_A_PASS = 64;
-
-  private static final Duration BETWEEN_STEPS = Duration.ofMillis(20);
+  private static final int NODES_AT_ONCE = 16;
 
   boolean areUpToDate() {
     return schedule.knowsEveryLiveNode(leadership.state().nodes());
@@ -45,7 +47,7 @@ record InventoryChecker(
   void deleteSurplus() throws InterruptedException {
     for (NodeRecord node : schedule.takeSurplusDue(leadership.state().nodes())) {
       try {
-        take(node, List.of());
+        var _ = compareDigests(node);
       } catch (ExecutionException e) {
         log.debug("No surplus is deleted on file node {}: {}", node.name(), e.getMessage());
         schedule.hasSurplus(node.name());
@@ -54,69 +56,125 @@ record InventoryChecker(
   }
 
   void takeDue() throws InterruptedException {
-    List<NodeRecord> due = schedule.takeDue(leadership.state().nodes(), NODES_IN_A_PASS);
-    if (due.isEmpty()) {
-      return;
-    }
-    // Before any node is asked, because only a copy that was listed by then can be called missing.
-    Map<String, List<Sealed>> listed = listedOn(due);
-    for (NodeRecord node : due) {
-      try {
-        take(node, listed.getOrDefault(node.name(), List.of()));
-        schedule.done(node);
-      } catch (ExecutionException e) {
-        log.debug("No inventory of file node {}: {}", node.name(), e.getMessage());
-        schedule.failed(node);
-      }
-    }
-  }
-
-  private Map<String, List<Sealed>> listedOn(List<NodeRecord> due) throws InterruptedException {
-    var listed = new HashMap<String, List<Sealed>>();
-    due.forEach(node -> listed.put(node.name(), new ArrayList<>()));
-    for (var sweep = new SegmentScan(namespace());
-        !sweep.isOver();
-        environment.sleep(environment.stretched(BETWEEN_STEPS))) {
-      sweep.advance(
-          segment -> {
-            for (String node : segment.nodes()) {
-              List<Sealed> onNode = listed.get(node);
-              if (onNode != null) {
-                onNode.add(segment);
-              }
-            }
-          });
-    }
-    return listed;
-  }
-
-  private void take(NodeRecord node, List<Sealed> listed)
-      throws InterruptedException, ExecutionException {
-    var held = new HashMap<SegmentId, Long>();
-    int page = 0;
+    List<NodeRecord> due;
     do {
-      NodeRecord now = leadership.state().nodes().named(node.name());
-      if (now == null || !now.alive() || !leadership.holds()) {
-        throw new ExecutionException(new IOException("it has died, or this leader has"));
+      due = schedule.takeDue(leadership.state().nodes(), NODES_AT_ONCE);
+      var done = new CountDownLatch(due.size());
+      for (NodeRecord node : due) {
+        environment.start(
+            "catalog-inventory",
+            () -> {
+              try {
+                check(node);
+              } finally {
+                done.countDown();
+              }
+            });
       }
-      InventoryReply reply = nodes.inventory(node, page).get();
-      reply.getCopiesList().forEach(c -> held.put(SegmentId.of(c.getSegment()), c.getLength()));
-      deleteUnwanted(node, reply);
-      page = reply.getNextPage();
-    } while (page != 0);
-    for (Sealed segment : listed) {
-      if (held.getOrDefault(segment.id(), 0L) < segment.frames().length()) {
-        mender.suspect(segment.id(), node.name());
+      done.await();
+    } while (due.size() == NODES_AT_ONCE && leadership.holds());
+  }
+
+  private void check(NodeRecord node) {
+    try {
+      if (!compareDigests(node)) {
+        findMissing(node);
       }
+      schedule.done(node);
+    } catch (ExecutionException | RuntimeException e) {
+      log.atLevel(e instanceof RuntimeException ? Level.ERROR : Level.DEBUG)
+          .log("No inventory of file node {}: {}", node.name(), e.toString());
+      schedule.failed(node);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
     }
-    long foreign = held.keySet().stream().filter(id -> !namespace().isOurs(id)).count();
-    if (foreign > 0) {
+  }
+
+  /**
+   * Deletes what is unwanted, and says whether the node is sure to have had all that was listed on
+   * it. A change in the catalog meanwhile can only make it unsure.
+   */
+  private boolean compareDigests(NodeRecord node) throws InterruptedException, ExecutionException {
+    long[] digests = namespace().digestsOf(node.name());
+    var unaccounted = new LongAdder();
+    unaccounted.add(Arrays.stream(digests).sum());
+    var foreign = new LongAdder();
+    readPages(
+        node,
+        Longs.asList(digests),
+        page -> {
+          unaccounted.add(-page.getLeftOut());
+          InventoryReply.Builder rest = page.toBuilder().clearCopies();
+          unaccounted.add(-sumCountedOn(page, node, rest));
+          foreign.add(
+              rest.getCopiesList().stream()
+                  .filter(it -> !namespace().isOurs(SegmentId.of(it.getSegment())))
+                  .count());
+          deleteUnwanted(node, rest.build());
+        });
+    if (foreign.sum() > 0) {
       log.error(
           "File node {} holds {} copies that this catalog never knew of, and keeps them. If the"
               + " catalog lost all of its disks, restore one",
           node.name(),
           foreign);
     }
+    return unaccounted.sum() == 0;
+  }
+
+  /**
+   * The digests of the copies that are listed on the node and are whole. The others are added to
+   * {@code rest}. One node at a time, or they would keep the catalog's lock from its commands.
+   */
+  private synchronized long sumCountedOn(
+      InventoryReply page, NodeRecord node, InventoryReply.Builder rest) {
+    long sum = 0;
+    for (HeldCopy copy : page.getCopiesList()) {
+      if (namespace().segment(SegmentId.of(copy.getSegment())) instanceof Sealed segment
+          && !segment.frames().isEmpty()
+          && segment.nodes().contains(node.name())
+          && copy.getLength() >= segment.frames().length()) {
+        sum += CopyDigests.of(segment.id(), segment.frames().length());
+      } else {
+        rest.addCopies(copy);
+      }
+    }
+    return sum;
+  }
+
+  private void findMissing(NodeRecord node) throws InterruptedException, ExecutionException {
+    // Before the node is asked, because only a copy that was listed by then can be called missing.
+    List<Sealed> listed = namespace().segmentsWith(node.name());
+    var held = new HashMap<SegmentId, Long>();
+    readPages(
+        node,
+        List.of(),
+        page ->
+            page.getCopiesList()
+                .forEach(c -> held.put(SegmentId.of(c.getSegment()), c.getLength())));
+    for (Sealed segment : listed) {
+      if (held.getOrDefault(segment.id(), 0L) < segment.frames().length()) {
+        mender.suspect(segment.id(), node.name());
+      }
+    }
+  }
+
+  private void readPages(NodeRecord node, List<Long> digests, PageReader reader)
+      throws InterruptedException, ExecutionException {
+    int page = 0;
+    do {
+      NodeRecord now = leadership.state().nodes().named(node.name());
+      if (now == null || !now.alive() || !leadership.holds()) {
+        throw new ExecutionException(new IOException("it has died, or this leader has"));
+      }
+      InventoryReply reply = nodes.inventory(node, page, digests).get();
+      reader.read(reply);
+      page = reply.getNextPage();
+    } while (page != 0);
+  }
+
+  private interface PageReader {
+    void read(InventoryReply page) throws InterruptedException, ExecutionException;
   }
 
   private void deleteUnwanted(NodeRecord node, InventoryReply page)

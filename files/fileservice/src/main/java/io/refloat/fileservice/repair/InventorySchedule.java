@@ -98,7 +98,7 @@ final class InventorySchedule {
     straysWanted = true;
   }
 
-  /** The live nodes that are due to be rid of surplus, which takes no pass over the catalog. */
+  /** The live nodes that are due to be rid of surplus. */
   synchronized List<NodeRecord> takeSurplusDue(NodeTable table) {
     if (straysWanted) {
       straysWanted = false;

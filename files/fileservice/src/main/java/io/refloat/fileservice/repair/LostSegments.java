@@ -10,6 +10,7 @@ import io.refloat.protocol.files.ListLostReply;
 import io.refloat.protocol.files.UnheardCopy;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -41,6 +42,10 @@ final class LostSegments {
 
   synchronized boolean contains(SegmentId id) {
     return paths.containsKey(id);
+  }
+
+  synchronized List<SegmentId> segments() {
+    return List.copyOf(paths.keySet());
   }
 
   /** Whether a node that had no say in the segment's seal may yet come back with a copy. */

@@ -77,8 +77,13 @@ record NodeCalls(Network network, Duration timeout) {
     return network.call(node.address(), CopiesGrpc.getRevokeMethod(), request.build(), timeout);
   }
 
-  CompletableFuture<InventoryReply> inventory(NodeRecord node, int page) {
-    var request = InventoryRequest.newBuilder().setNode(node.name()).setPage(page).build();
+  CompletableFuture<InventoryReply> inventory(NodeRecord node, int page, List<Long> digests) {
+    var request =
+        InventoryRequest.newBuilder()
+            .setNode(node.name())
+            .setPage(page)
+            .addAllDigests(digests)
+            .build();
     return network.call(node.address(), CopiesGrpc.getInventoryMethod(), request, timeout);
   }
 

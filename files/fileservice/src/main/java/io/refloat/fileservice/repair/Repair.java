@@ -3,6 +3,7 @@ package io.refloat.fileservice.repair;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Signal;
 import io.refloat.environment.Timeouts;
+import io.refloat.fileservice.catalog.batches.FileBatches;
 import io.refloat.fileservice.catalog.raft.CatalogLeadership;
 import io.refloat.fileservice.catalog.state.CatalogState;
 import io.refloat.fileservice.catalog.state.Namespace;
@@ -64,6 +65,7 @@ public final class Repair implements AutoCloseable {
   /** A dead node is waited for {@code replaceAfter}, unless the operator has set another time. */
   public Repair(
       CatalogLeadership leadership,
+      FileBatches files,
       Address catalog,
       Duration replaceAfter,
       int copysetsPerNode,
@@ -88,7 +90,7 @@ public final class Repair implements AutoCloseable {
             new CopysetKeeper(leadership, copysetsPerNode, environment),
             balancer,
             lost,
-            new RepairExecutor(leadership, nodes, schedule, rate, environment),
+            new RepairExecutor(leadership, files, nodes, schedule, rate, environment),
             menderHasWork);
     this.inventories = new InventoryChecker(leadership, nodes, schedule, mender, environment);
     this.openSegments =
@@ -253,7 +255,7 @@ public final class Repair implements AutoCloseable {
   private final class Changes implements Namespace.Watcher {
     @Override
     public void placed(Sealed segment, boolean doubtful) {
-      mender.lookAt(segment.id());
+      mender.placed(segment);
       if (doubtful) {
         segment.nodes().forEach(node -> mender.suspect(segment.id(), node));
       }

@@ -2,10 +2,10 @@ package io.refloat.fileservice.repair;
 
 import io.grpc.Status;
 import io.refloat.environment.Environment;
+import io.refloat.fileservice.catalog.batches.FileBatches;
 import io.refloat.fileservice.catalog.raft.CatalogLeadership;
 import io.refloat.fileservice.catalog.state.NodeRecord;
 import io.refloat.protocol.files.Outcome;
-import io.refloat.protocol.files.OutcomeReply;
 import io.refloat.protocol.files.group.Command;
 import io.refloat.protocol.files.group.MoveCopies;
 import java.time.Duration;
@@ -21,6 +21,7 @@ import org.slf4j.event.Level;
 /** Carries out remedies, each on a thread of its own. */
 record RepairExecutor(
     CatalogLeadership leadership,
+    FileBatches files,
     NodeCalls nodes,
     InventorySchedule inventories,
     CopyRate rate,
@@ -98,10 +99,10 @@ record RepairExecutor(
             .setSegment(remedy.segment().id().toProto())
             .addAllExpected(remedy.segment().nodes())
             .addAllNodes(remedy.nodesAfter());
-    var reply = (OutcomeReply) leadership.submit(Command.newBuilder().setMoveCopies(move)).get();
+    Outcome outcome = files.submit(Command.newBuilder().setMoveCopies(move)).get();
     remedy.segment().nodes().stream()
         .filter(node -> !remedy.nodesAfter().contains(node))
         .forEach(inventories::hasSurplus);
-    return reply.getOutcome() == Outcome.OK;
+    return outcome == Outcome.OK;
   }
 }

@@ -32,21 +32,30 @@ record RepairPlanner(
   }
 
   /**
-   * The quick test that nearly every segment passes: empty, or alive and staying on three racks, in
-   * as many zones as are up.
+   * The quick test that nearly every placement passes: alive and staying on three racks, in as many
+   * zones as are up.
    */
-  static boolean isPlainlyHealthy(Sealed segment, FileNodeSnapshot fleet) {
+  static boolean isPlainlyHealthy(List<String> nodes, FileNodeSnapshot fleet) {
     var racks = new ArrayList<String>(COPIES);
-    for (String name : segment.nodes()) {
+    for (String name : nodes) {
       NodeRecord node = fleet.table().named(name);
       if (node != null && node.alive() && !node.isLeaving() && !racks.contains(node.rack())) {
         racks.add(node.rack());
       }
     }
-    return (racks.size() == Math.max(COPIES, segment.nodes().size())
-            && (fleet.zonesUp() <= 1
-                || fleet.topology().spreadOf(racks.stream()).zones() >= fleet.zonesUp()))
-        || segment.frames().isEmpty();
+    return racks.size() == Math.max(COPIES, nodes.size())
+        && (fleet.zonesUp() <= 1
+            || fleet.topology().spreadOf(racks.stream()).zones() >= fleet.zonesUp());
+  }
+
+  /**
+   * Whether two of three nodes are alive and the third is waited for. There is then no remedy for a
+   * segment on them, unless something has been found out about its copies.
+   */
+  static boolean isOnlyWaiting(List<String> nodes, FileNodeSnapshot fleet) {
+    return nodes.size() == COPIES
+        && fleet.aliveAmong(nodes) == COPIES - 1
+        && nodes.stream().noneMatch(fleet::isGone);
   }
 
   int soundCopies() {
@@ -69,9 +78,9 @@ record RepairPlanner(
     if (segment.frames().isEmpty() || (alive().isEmpty() && lastResorts().isEmpty())) {
       return Optional.empty();
     }
-    Optional<RepairTask> remains = listRemains().filter(_ -> isLost());
-    if (remains.isPresent()) {
-      return remains;
+    Optional<RepairTask> listing = listStray().filter(_ -> alive().isEmpty() || isLost());
+    if (listing.isPresent()) {
+      return listing;
     }
     // Every other try, so that each doubtful copy still gets its turn.
     if (keepsFailing() && evidence.failures() % 2 == 1 && !doubtful().isEmpty()) {
@@ -101,8 +110,11 @@ record RepairPlanner(
     return Optional.of(new RepairTask(segment, urgency(), node, sourcesFor(node), segment.nodes()));
   }
 
-  /** Readers ask only listed nodes, and a stray may have a part that none of those has. */
-  private Optional<RepairTask> listRemains() {
+  /**
+   * Readers ask only listed nodes, and a stray may have a part that none of those can give. They
+   * verify what they read, so they need not wait for repair to read it all.
+   */
+  private Optional<RepairTask> listStray() {
     return strays().stream()
         .filter(node -> node.retirement() != Retirement.RETIRED)
         .findFirst()
@@ -110,7 +122,7 @@ record RepairPlanner(
             node -> {
               List<String> after =
                   Stream.concat(segment.nodes().stream(), Stream.of(node.name())).toList();
-              return new RepairTask(segment, urgency(), node, List.of(), after);
+              return new RepairTask(segment, RepairPriority.UNREADABLE, node, List.of(), after);
             });
   }
 

@@ -2,6 +2,8 @@ package io.refloat.fileservice.repair;
 
 /** Why a copy is made, most urgent first. */
 enum RepairPriority {
+  /** No listed node can give it, and one that is not listed may. That is only listed. */
+  UNREADABLE,
   /** The segment has at most one sound copy. */
   LAST_COPY,
   MISSING_COPY,

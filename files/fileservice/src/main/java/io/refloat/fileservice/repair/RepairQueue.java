@@ -1,7 +1,10 @@
 package io.refloat.fileservice.repair;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.refloat.fileservice.segment.SegmentId;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -9,7 +12,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 
 /**
  * The segments that wait for a copy, by urgency and by the node that is to take it. So a node with
@@ -20,15 +25,27 @@ final class RepairQueue {
       new EnumMap<>(RepairPriority.class);
   private final Map<SegmentId, Place> places = new HashMap<>();
 
-  private record Place(RepairPriority urgency, String node) {}
+  private final Multiset<List<String>> repairsByPlacement = HashMultiset.create();
+  private Consumer<List<String>> onLeaving = _ -> {};
+
+  private record Place(RepairPriority urgency, String node, List<String> from) {}
+
+  /** Tells {@code listener} the nodes of each segment that no longer waits for a repair. */
+  void whenOneLeaves(Consumer<List<String>> listener) {
+    onLeaving = listener;
+  }
 
   /** A segment that is in that line already keeps its turn. */
-  void add(SegmentId id, RepairPriority urgency, String node) {
-    var place = new Place(urgency, node);
+  void add(RepairTask remedy) {
+    SegmentId id = remedy.segment().id();
+    var place = new Place(remedy.urgency(), remedy.target().name(), remedy.segment().nodes());
     if (!place.equals(places.get(id))) {
       remove(id);
       places.put(id, place);
-      linesOf(urgency).computeIfAbsent(node, _ -> new LinkedHashSet<>()).add(id);
+      linesOf(place.urgency).computeIfAbsent(place.node, _ -> new LinkedHashSet<>()).add(id);
+      if (!place.urgency.isGentle()) {
+        repairsByPlacement.add(place.from);
+      }
     }
   }
 
@@ -38,7 +55,20 @@ final class RepairQueue {
       linesOf(place.urgency)
           .computeIfPresent(
               place.node, (_, line) -> line.remove(id) && line.isEmpty() ? null : line);
+      if (!place.urgency.isGentle()) {
+        repairsByPlacement.remove(place.from);
+        onLeaving.accept(place.from);
+      }
     }
+  }
+
+  /** How many segments on just these nodes wait for more than a gentle move. */
+  int repairsOn(List<String> nodes) {
+    return repairsByPlacement.count(nodes);
+  }
+
+  Set<SegmentId> segments() {
+    return Collections.unmodifiableSet(places.keySet());
   }
 
   /** The first in line at each node that has room, for the greatest urgency at which any has. */

@@ -25,12 +25,15 @@ import java.util.stream.Stream;
 
 /**
  * Decides what is repaired when. One thread does all of it, in {@link #work}, which never waits;
- * the other methods only leave it a note. It holds the ids of the segments that are in trouble, and
- * looks at the others only when they change, or in one slow pass when the fleet does.
+ * the other methods only leave it a note. It looks at a segment when that changes, and when the
+ * fleet does at those that it knows something of, or that {@link AilingPlacements} hands it.
  */
 final class RepairScheduler {
-  /** Each copy ends in a commit, and the catalog can make about 9,000 of those a second. */
+  /** Each takes the leader a call, a thread and a part of a command. */
   private static final int COPIES_A_SECOND = 2_000;
+
+  /** Some milliseconds' work, after which notes are read again. */
+  private static final int EXAMINED_IN_A_STEP = 500;
 
   private static final Backoff RETRIES = new Backoff(Duration.ofMillis(200), Duration.ofMinutes(1));
 
@@ -46,8 +49,10 @@ final class RepairScheduler {
   private final Signal wake;
   private final Queue<Runnable> notes = new ConcurrentLinkedQueue<>();
   private final Set<SegmentId> inHand = new HashSet<>();
-  private final UnderReplicatedSegments backlog = new UnderReplicatedSegments();
+  private final UnderReplicatedSegments backlog;
   private final RepairQueue queue = new RepairQueue();
+  private final AilingPlacements ailing;
+
   private final TokenBucket commits;
   private final Map<SegmentId, CopyObservations> evidence = new HashMap<>();
   private final RunningFetches running = new RunningFetches();
@@ -57,8 +62,7 @@ final class RepairScheduler {
   private final Set<SegmentId> outdated = ConcurrentHashMap.newKeySet();
 
   private FileNodeSnapshot fleet;
-  private SegmentScan sweep;
-  private boolean sweepAgain;
+  private boolean isReviewed;
 
   RepairScheduler(
       Namespace namespace,
@@ -78,7 +82,24 @@ final class RepairScheduler {
     this.wake = wake;
     this.commits = new TokenBucket(environment, COPIES_A_SECOND);
     this.fleet = watch.current();
-    this.sweep = new SegmentScan(namespace);
+    this.backlog = new UnderReplicatedSegments(namespace, fleet);
+    this.ailing = new AilingPlacements(namespace, queue);
+  }
+
+  /** A segment has been sealed or moved. Nearly all are new files, which need no diagnosis. */
+  void placed(Sealed segment) {
+    notes.add(
+        () -> {
+          SegmentId id = segment.id();
+          if (segment.nodes().size() == RepairPlanner.COPIES
+              && RepairPlanner.isPlainlyHealthy(segment.nodes(), fleet)
+              && !evidence.containsKey(id)
+              && !lost.contains(id)) {
+            balancer.see(segment, fleet);
+          } else {
+            examine(id);
+          }
+        });
   }
 
   void lookAt(SegmentId id) {
@@ -164,7 +185,7 @@ final class RepairScheduler {
     notes.add(
         () -> {
           noticeFleet();
-          boolean surveying = sweepAgain || !sweep.isOver();
+          boolean surveying = !isReviewed || ailing.isSurveying();
           progress.complete(new Repair.Progress(backlog.totals(), surveying));
         });
     wake.raise();
@@ -181,19 +202,15 @@ final class RepairScheduler {
     for (Runnable note; (note = notes.poll()) != null; ) {
       note.run();
     }
-    if (sweep.isOver() && sweepAgain) {
-      sweep = new SegmentScan(namespace);
-      sweepAgain = false;
+    if (!isReviewed) {
+      isReviewed = true;
+      ailing.review(fleet, nodes -> balancer.see(nodes, fleet));
+      ailing.revisit(evidence.keySet());
+      ailing.revisit(lost.segments());
     }
-    sweep.advance(
-        segment -> {
-          if (!RepairPlanner.isPlainlyHealthy(segment, fleet) || backlog.contains(segment.id())) {
-            examine(segment.id());
-          } else {
-            balancer.see(segment, fleet);
-          }
-        });
-    if (copysets.keepUp(fleet) && !watch.isQuietTime()) {
+    boolean mayBegin = copysets.keepUp(fleet) && !watch.isQuietTime();
+    examineSome(mayBegin);
+    if (mayBegin) {
       if (!running.hasRepairs()) {
         balancer.plan(fleet, this::examine);
       }
@@ -201,10 +218,22 @@ final class RepairScheduler {
     }
   }
 
+  private void examineSome(boolean mayBegin) {
+    for (int i = 0; i < EXAMINED_IN_A_STEP; i++) {
+      Optional<SegmentId> next = ailing.next(fleet, mayBegin);
+      if (next.isEmpty()) {
+        return;
+      }
+      examine(next.get());
+    }
+    wake.raise();
+  }
+
   private void noticeFleet() {
     FileNodeSnapshot now = watch.current();
     if (!fleet.isSameAs(now.table(), now.copysets(), now.givenUp(), now.silent())) {
-      sweepAgain = true;
+      isReviewed = false;
+      backlog.follow(now);
       noteReturns(Set.copyOf(now.returnedSince(fleet)));
     }
     fleet = now;
@@ -251,22 +280,28 @@ final class RepairScheduler {
       }
     }
     if (remedy.isPresent()) {
-      queue.add(id, remedy.get().urgency(), remedy.get().target().name());
+      queue.add(remedy.get());
     } else {
       queue.remove(id);
       revise(id, CopyObservations::withoutFailures);
       balancer.forget(id);
-      if (segment instanceof Sealed sealed && !backlog.contains(id)) {
+      if (segment instanceof Sealed sealed && isWhole(sealed)) {
         balancer.see(sealed, fleet);
       }
     }
     return remedy;
   }
 
+  private boolean isWhole(Sealed segment) {
+    return fleet.aliveAmong(segment.nodes()) - fleet.aliveAmong(evidenceOf(segment.id()).suspects())
+        >= RepairPlanner.COPIES;
+  }
+
   private Optional<RepairTask> diagnose(Sealed segment) {
     SegmentId id = segment.id();
+    backlog.record(segment, evidenceOf(id).suspects());
     var diagnosis = new RepairPlanner(segment, fleet, evidenceOf(id), slowAtNanos.keySet());
-    backlog.record(id, diagnosis.soundCopies(), segment.frames().length());
+
     if (diagnosis.soundCopies() == 0 && !segment.frames().isEmpty() && !lost.contains(id)) {
       copier.inventories().lookForStrays();
     }

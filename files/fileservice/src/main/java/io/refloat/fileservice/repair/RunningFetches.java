@@ -9,6 +9,9 @@ import java.util.Map;
 final class RunningFetches {
   private static final int AT_ONCE_ON_A_NODE = 3;
 
+  /** These copy nothing, and wait only for the catalog's commits. */
+  private static final int LISTINGS_AT_ONCE_ON_A_NODE = 32;
+
   private final Map<String, List<RepairPriority>> byNode = new HashMap<>();
   private int repairs;
 
@@ -24,6 +27,7 @@ final class RunningFetches {
   boolean hasRoom(String node, RepairPriority urgency) {
     List<RepairPriority> running = byNode.getOrDefault(node, List.of());
     return switch (urgency) {
+      case UNREADABLE -> running.size() <= AT_ONCE_ON_A_NODE + LISTINGS_AT_ONCE_ON_A_NODE;
       case LAST_COPY -> running.size() <= AT_ONCE_ON_A_NODE;
       case MISSING_COPY, MISPLACED_COPY ->
           running.size() < AT_ONCE_ON_A_NODE && !running.contains(RepairPriority.LAST_COPY);

@@ -128,9 +128,13 @@ class LogWriterFaultsTest extends FaultScenario {
             });
 
     // A fence may have reached that copy alone.
-    service.holders(current(service)).getLast().close();
+    String rack = writer.clocks().getLast().rack();
+    service.nodes().stream().filter(it -> it.rack().equals(rack)).forEach(LocalNode::close);
+    CompletableFuture<Boolean> confirmed = writer.confirmUnfenced(_ -> {});
 
-    assertThat(writer.confirmUnfenced(_ -> {}).join()).isFalse();
+    // The writer may already have gone on to a segment that has no copy there.
+    boolean needsThatCopy = writer.clocks().stream().anyMatch(it -> it.rack().equals(rack));
+    assertThat(confirmed.join() && needsThatCopy).isFalse();
   }
 
   /** Hazard 3: storage rejects a sync, yet a waiting writer is told of success. */

@@ -12,55 +12,75 @@ import io.refloat.protocol.files.ReadManyRequest;
 import io.refloat.protocol.files.ReadReply;
 import io.refloat.protocol.files.ReadRequest;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ReadQueueTest {
-  private static final int DAMAGED = 5;
+  private static final int DAMAGED = 11;
 
   private final HeldCalls node = new HeldCalls();
+  private static final int CALLS_AT_ONCE = 8;
+  private final Queue<Runnable> turns = new ArrayDeque<>();
   private final ReadQueue queue =
-      new ReadQueue(node, new Address("node", 1), Duration.ofSeconds(5));
+      new ReadQueue(node, new Address("node", 1), Duration.ofSeconds(5), turns::add);
+
+  @Test
+  void aBurstLeavesAtOnceInFullCalls() {
+    IntStream.range(0, 200).forEach(this::begin);
+    turns.remove().run();
+
+    assertThat(node.requests).extracting(ReadManyRequest::getReadsCount).containsExactly(128, 72);
+  }
 
   @Test
   void readsThatWaitShareOneCallAndEachGetsItsOwnAnswer() {
-    List<CompletableFuture<ReadReply>> replies = read(8);
-    assertThat(node.requests).hasSize(2);
+    List<CompletableFuture<ReadReply>> replies = read(CALLS_AT_ONCE + 6);
+    assertThat(node.requests).hasSize(CALLS_AT_ONCE);
     node.answer(0);
-    assertThat(node.requests.get(2).getReadsCount()).isEqualTo(6);
-    node.answer(2);
+    assertThat(node.requests.get(CALLS_AT_ONCE).getReadsCount()).isEqualTo(6);
+    node.answer(CALLS_AT_ONCE);
     assertThat(replies.get(1)).isNotDone();
-    assertThat(replies.get(7).resultNow().getSkipped()).isEqualTo(7);
+    assertThat(replies.get(13).resultNow().getSkipped()).isEqualTo(13);
     assertThat(Status.fromThrowable(replies.get(DAMAGED).exceptionNow()).getCode())
         .isEqualTo(Status.Code.DATA_LOSS);
   }
 
   @Test
   void aReadThatAnotherCopyHasAnsweredIsNotSent() {
-    read(4).get(2).cancel(false);
+    read(CALLS_AT_ONCE + 2).get(CALLS_AT_ONCE).cancel(false);
     node.answer(0);
-    assertThat(node.requests.get(2).getReadsList())
+    assertThat(node.requests.get(CALLS_AT_ONCE).getReadsList())
         .extracting(ReadRequest::getOffset)
-        .containsExactly(3L);
+        .containsExactly(CALLS_AT_ONCE + 1L);
   }
 
   @Test
   void aFailedCallFailsThoseThatWaitAndLeavesRoomForNewReads() {
-    List<CompletableFuture<ReadReply>> replies = read(4);
+    List<CompletableFuture<ReadReply>> replies = read(CALLS_AT_ONCE + 2);
     node.replies.getFirst().completeExceptionally(Status.UNAVAILABLE.asRuntimeException());
     assertThat(replies.get(0)).isCompletedExceptionally();
-    assertThat(replies.get(3)).isCompletedExceptionally();
+    assertThat(replies.getLast()).isCompletedExceptionally();
     read(1);
-    assertThat(node.requests).hasSize(3);
+    assertThat(node.requests).hasSize(CALLS_AT_ONCE + 1);
   }
 
+  /** The connection's thread has a turn after each. */
   private List<CompletableFuture<ReadReply>> read(int count) {
-    return IntStream.range(0, count)
-        .mapToObj(at -> queue.read(ReadRequest.newBuilder().setOffset(at).setLimit(at + 1).build()))
-        .toList();
+    var replies = new ArrayList<CompletableFuture<ReadReply>>();
+    for (int at = 0; at < count; at++) {
+      replies.add(begin(at));
+      turns.remove().run();
+    }
+    return replies;
+  }
+
+  private CompletableFuture<ReadReply> begin(int at) {
+    return queue.read(ReadRequest.newBuilder().setOffset(at).setLimit(at + 1).build());
   }
 
   /** A file node that answers when it is told to, and names each read by its offset. */

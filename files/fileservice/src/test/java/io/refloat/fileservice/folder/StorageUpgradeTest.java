@@ -33,7 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class StorageUpgradeTest {
   private static final VersionRange OLD = VersionRange.of(10, 10);
-  private static final VersionRange NEW = VersionRange.of(10, 11);
+  private static final VersionRange NEW = VersionRange.of(10, ClusterVersion.NEWEST.number());
   private static final VersionRange ANCIENT = VersionRange.of(5, 8);
 
   private final List<Address> catalog = List.of(LocalCatalog.freeAddress());

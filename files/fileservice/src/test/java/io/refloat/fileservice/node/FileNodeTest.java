@@ -14,8 +14,6 @@ import io.refloat.fileservice.LocalNode;
 import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.GrpcNetwork;
-import io.refloat.protocol.files.AppendRequest;
-import io.refloat.protocol.files.CopiesGrpc;
 import io.refloat.protocol.files.ReadReply;
 import io.refloat.protocol.files.RevokeReply;
 import io.refloat.protocol.files.RevokeReply.Standing;
@@ -72,49 +70,6 @@ class FileNodeTest {
     await().atMost(PATIENCE).until(() -> stream.call().read().getSynced() == 100 * FRAME_BYTES);
     assertThat(node.disk().syncs() - before).isBetween(1, 2);
     assertThat(calls.read(0, 100 * FRAME_BYTES, 1 << 20)).isEqualTo(calls.frames(0, 100));
-  }
-
-  @Test
-  void anAppendThatComesAsACallAndOnTheStreamIsWrittenAndSyncedOnce() throws Exception {
-    NodeCalls.Stream stream = calls.open(calls.create());
-    stream.append(calls.frames(0, 1));
-    AppendRequest second = asCall(stream, 1);
-    int before = node.disk().syncs();
-
-    assertThat(calls.stub().appendOne(second).getSynced()).isEqualTo(2 * FRAME_BYTES);
-    assertThat(node.disk().syncs() - before).isEqualTo(1);
-    stream.call().write(second);
-    assertThat(stream.call().read().getSynced()).isEqualTo(2 * FRAME_BYTES);
-    stream.append(calls.frames(2, 3));
-    assertThat(calls.stub().appendOne(second).getSynced()).isEqualTo(3 * FRAME_BYTES);
-
-    assertThat(node.disk().syncs() - before).isEqualTo(2);
-    assertThat(calls.read(0, 3 * FRAME_BYTES, 1 << 20)).isEqualTo(calls.frames(0, 3));
-  }
-
-  @Test
-  void suchACallNeedsTheTokenAndEndsWithIt() throws Exception {
-    long token = calls.create();
-    NodeCalls.Stream stream = calls.open(token);
-    stream.append(calls.frames(0, 1));
-    AppendRequest second = asCall(stream, 1);
-
-    assertThatThrownBy(() -> calls.stub().appendOne(second.toBuilder().setToken(token + 1).build()))
-        .hasMessageContaining("FAILED_PRECONDITION");
-    node.disk().hang();
-    var underWay = network.call(node.address(), CopiesGrpc.getAppendOneMethod(), second, PATIENCE);
-    await().atMost(PATIENCE).until(() -> node.disk().hanging() > 0);
-    assertThat(calls.revoke(token).getExtent().getLength()).isEqualTo(FRAME_BYTES);
-    node.disk().heal();
-
-    assertThatThrownBy(underWay::join).hasMessageContaining("the stream is");
-  }
-
-  private AppendRequest asCall(NodeCalls.Stream stream, int frame) {
-    return stream.template().toBuilder()
-        .setFrames(calls.frames(frame, frame + 1))
-        .setOffset((long) frame * FRAME_BYTES)
-        .build();
   }
 
   @Test

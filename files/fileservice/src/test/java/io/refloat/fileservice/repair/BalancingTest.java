@@ -10,6 +10,7 @@ import io.refloat.simulation.Simulation;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -54,6 +55,25 @@ class BalancingTest {
           }
           assertThat(fleet.state().copysets().all()).isEqualTo(before);
           assertThat(fleet.fetches.takeBytes() / ONE_NODE).isLessThan(3 * 2 * 10 * 1.2);
+        });
+  }
+
+  @Test
+  void allThatTwoLostRacksHeldIsMissedBeforeAnyOfItIsRepaired() {
+    run(
+        fleet -> {
+          fleet.setRackAlive(0, false);
+          fleet.setRackAlive(1, false);
+          long bytes =
+              IntStream.range(0, NODES).filter(it -> it % 6 < 2).mapToLong(fleet::bytesOn).sum();
+          Repair.Missing missing = fleet.repair.progress().join().missing();
+          assertThat(missing.bytes()).isEqualTo(bytes);
+          assertThat(missing.singleCopy())
+              .isPositive()
+              .isEqualTo(missing.copies() - missing.segments());
+          fleet.awaitWhole();
+
+          assertThat(fleet.bytesOn(0) + fleet.bytesOn(1)).isZero();
         });
   }
 

@@ -1,8 +1,11 @@
 package io.refloat.fileservice.repair;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import io.grpc.MethodDescriptor;
 import io.refloat.environment.Environment;
 import io.refloat.fileservice.catalog.state.RepairPolicy;
+import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.Routes;
@@ -19,6 +22,7 @@ final class ModelFetches implements Network {
 
   private final Environment time;
   private final Map<String, Long> freeAtNanos = new HashMap<>();
+  private final SetMultimap<SegmentId, String> unread = HashMultimap.create();
   private long lastEndNanos;
   private long bytes;
 
@@ -39,6 +43,15 @@ final class ModelFetches implements Network {
     return taken;
   }
 
+  /** A copy has been listed with no fetch, so it counts for nothing until one has ended. */
+  void noteUnread(SegmentId segment, String node) {
+    unread.put(segment, node);
+  }
+
+  boolean isUnread(SegmentId segment, String node) {
+    return unread.containsEntry(segment, node);
+  }
+
   @Override
   public <Q, R> CompletableFuture<R> call(
       Address to, MethodDescriptor<Q, R> method, Q request, Duration timeout) {
@@ -52,6 +65,7 @@ final class ModelFetches implements Network {
       lastEndNanos = Math.max(lastEndNanos, end);
       bytes += fetch.getLength();
       time.after(Duration.ofNanos(end - time.nanos()), () -> reply.complete(null));
+      reply.thenRun(() -> unread.remove(SegmentId.of(fetch.getSegment()), fetch.getNode()));
     }
     return reply;
   }

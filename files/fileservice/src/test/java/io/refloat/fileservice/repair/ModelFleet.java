@@ -1,8 +1,10 @@
 package io.refloat.fileservice.repair;
 
 import com.google.protobuf.MessageLite;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Timeouts;
+import io.refloat.fileservice.catalog.batches.FileBatches;
 import io.refloat.fileservice.catalog.disk.VoterSet;
 import io.refloat.fileservice.catalog.raft.CatalogLeadership;
 import io.refloat.fileservice.catalog.state.CatalogChange;
@@ -10,6 +12,7 @@ import io.refloat.fileservice.catalog.state.CatalogState;
 import io.refloat.fileservice.catalog.state.CatalogWire;
 import io.refloat.fileservice.catalog.state.NodeRecord;
 import io.refloat.fileservice.catalog.state.StoredSegment.Sealed;
+import io.refloat.fileservice.catalog.state.VersionCounter;
 import io.refloat.fileservice.segment.FrameRange;
 import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.protocol.Address;
@@ -17,6 +20,7 @@ import io.refloat.protocol.files.CommitFileRequest;
 import io.refloat.protocol.files.NodeInfo;
 import io.refloat.protocol.files.group.BeginEra;
 import io.refloat.protocol.files.group.Command;
+import io.refloat.protocol.files.group.MoveCopies;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -58,12 +62,14 @@ final class ModelFleet implements CatalogLeadership, AutoCloseable {
     this.hasCopysets = copysetsPerNode > 0;
     this.fetches = new ModelFetches(time);
     submit(Command.newBuilder().setBeginEra(BeginEra.newBuilder().setEra(1)));
+    VersionCounter.risesTo(ClusterVersion.NEWEST, state).forEach(this::submit);
     for (int node = 0; node < nodes; node++) {
       setAlive(node, true);
     }
     this.repair =
         new Repair(
             this,
+            new FileBatches(this, time),
             new Address("catalog", 1),
             SECOND,
             copysetsPerNode,
@@ -146,9 +152,7 @@ final class ModelFleet implements CatalogLeadership, AutoCloseable {
   /** The different groups of nodes on which some file has all of its copies. */
   Set<Set<String>> groupsInUse() {
     var groups = new HashSet<Set<String>>();
-    for (var sweep = new SegmentScan(state.namespace()); !sweep.isOver(); ) {
-      sweep.advance(segment -> groups.add(Set.copyOf(segment.nodes())));
-    }
+    state.namespace().placements().forEach(it -> groups.add(Set.copyOf(it.nodes())));
     return groups;
   }
 
@@ -180,6 +184,7 @@ final class ModelFleet implements CatalogLeadership, AutoCloseable {
 
   @Override
   public CompletableFuture<MessageLite> submit(Command.Builder draft) {
+    draft.getFileBatch().getCommandsList().forEach(it -> noteFourthCopy(it.getMoveCopies()));
     return CompletableFuture.completedFuture(
         draft.hasSetCopysets() && !hasCopysets
             ? null
@@ -209,6 +214,13 @@ final class ModelFleet implements CatalogLeadership, AutoCloseable {
   @Override
   public void close() {
     repair.close();
+  }
+
+  /** Repair lists more than three only when it adds one that it has not read. */
+  private void noteFourthCopy(MoveCopies move) {
+    if (move.getNodesCount() > RepairPlanner.COPIES) {
+      fetches.noteUnread(SegmentId.of(move.getSegment()), move.getNodesList().getLast());
+    }
   }
 
   private void await(BooleanSupplier done) throws InterruptedException {

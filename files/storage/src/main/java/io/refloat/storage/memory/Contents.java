@@ -22,6 +22,7 @@ final class Contents {
   private final Map<String, Stored> away = new HashMap<>();
   private Consumer<StoragePath> deleted = _ -> {};
   private long made;
+  private boolean preparesFences;
 
   Capacity capacity() {
     return capacity;
@@ -61,6 +62,16 @@ final class Contents {
 
   synchronized FencedLog fence(StoragePath path) {
     return (byName.get(path.name()) instanceof StoredLog log ? log : createLog(path)).fence();
+  }
+
+  synchronized void allowPreparedFences() {
+    preparesFences = true;
+  }
+
+  synchronized List<FencedLog.Span> prepareFence(StoragePath path) {
+    return preparesFences && byName.get(path.name()) instanceof StoredLog log
+        ? log.spans()
+        : List.of();
   }
 
   synchronized List<StoragePath> list(String prefix, String after, int limit) {

@@ -182,6 +182,17 @@ public final class MemoryStorage implements SharedStorage {
     return carryOut(Call.FENCE, path.name(), () -> contents.fence(path));
   }
 
+  /** An entry in memory is final at once, so there is no work, and nothing that could fail. */
+  @Override
+  public List<FencedLog.Span> prepareFence(StoragePath path) {
+    return contents.prepareFence(path);
+  }
+
+  /** From now on all clients prepare fences, as the file service does and HDFS does not. */
+  public void allowPreparedFences() {
+    contents.allowPreparedFences();
+  }
+
   @Override
   public List<StoragePath> list(String prefix, String after, int limit) {
     return carryOut(Call.LIST, prefix, () -> contents.list(prefix, after, limit));

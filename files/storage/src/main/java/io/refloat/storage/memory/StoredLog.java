@@ -92,13 +92,17 @@ final class StoredLog implements Stored {
     }
     fenced = true;
     wakeFollowers();
+    return new FencedLog(first, end(), spans());
+  }
+
+  synchronized List<FencedLog.Span> spans() {
     var spans = new ArrayList<FencedLog.Span>();
     for (long from = first; from < end(); from += ENTRIES_PER_SPAN) {
       List<byte[]> span = spanFrom(from);
 
       spans.add(new FencedLog.Span(from, from + span.size(), bytesOf(span), locator));
     }
-    return new FencedLog(first, end(), spans);
+    return spans;
   }
 
   synchronized void loseFrom(long entry) {

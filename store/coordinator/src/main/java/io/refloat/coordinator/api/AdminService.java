@@ -2,10 +2,15 @@ package io.refloat.coordinator.api;
 
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import io.refloat.coordinator.access.CallerRights;
+import io.refloat.coordinator.access.OwnerPace;
+import io.refloat.coordinator.access.Owners;
+import io.refloat.coordinator.backup.ScheduleViews;
 import io.refloat.coordinator.balancing.Balancer;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.detection.FailureDetector;
 import io.refloat.coordinator.operations.AbandonLost;
+import io.refloat.coordinator.operations.OwnerShare;
 import io.refloat.coordinator.operations.Refusable;
 import io.refloat.coordinator.operations.Refusal;
 import io.refloat.coordinator.placement.ReportedLoads;
@@ -34,11 +39,12 @@ import io.refloat.protocol.admin.ListShardSizesRequest;
 import io.refloat.protocol.admin.ListSnapshotsReply;
 import io.refloat.protocol.admin.ListSnapshotsRequest;
 import io.refloat.protocol.admin.ListTablesReply;
+import io.refloat.protocol.admin.ListTablesRequest;
 import io.refloat.protocol.admin.Operation;
 import io.refloat.protocol.admin.SubmitReply;
 import io.refloat.protocol.admin.SubmitRequest;
-import io.refloat.protocol.security.AccessControl;
-import io.refloat.protocol.security.AccessRole;
+import io.refloat.protocol.security.CertificateHolder;
+import io.refloat.protocol.security.Rights;
 import io.refloat.storage.SharedStorage;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
@@ -71,6 +77,7 @@ public final class AdminService {
   private final AtomicLong submittingBytes = new AtomicLong();
 
   private final Semaphore heldCalls = new Semaphore(MOST_HELD_CALLS);
+  private final OwnerPace owners = new OwnerPace();
   private final Listings listings;
   private final Attendance attendance;
   private final Engine<ClusterState, ClusterChange, Effect> engine;
@@ -81,6 +88,7 @@ public final class AdminService {
   private final Balancer balancer;
   private final CheckService checks;
   private final VersionSurvey versions;
+  private final CallerRights callers;
 
   public AdminService(
       Engine<ClusterState, ClusterChange, Effect> engine,
@@ -89,7 +97,9 @@ public final class AdminService {
       FailureDetector detector,
       Balancer balancer,
       CheckService checks,
-      VersionSurvey versions) {
+      VersionSurvey versions,
+      CallerRights callers) {
+    this.callers = callers;
     this.versions = versions;
     this.checks = checks;
     this.loads = loads;
@@ -130,9 +140,12 @@ public final class AdminService {
    * operation that is rolled back before its first step.
    */
   private CompletableFuture<SubmitReply> record(SubmitRequest request, long mostLiveBytes) {
-    Token token = OperationParser.token(request);
+    Rights rights = callers.of(request.getOnBehalfOf());
+    Owners.screen(rights, request);
+    Token token = OperationParser.token(request, rights);
     Duration deadline = OperationParser.deadline(request);
-    String submitter = OperationParser.submitter(request);
+    String submitter =
+        rights.tenant().map(Owners::submitter).orElse(OperationParser.submitter(request));
     boolean isAttended = request.getAttendedSinceMicros() != 0;
     CompletableFuture<Refusable> parsed;
     try {
@@ -153,12 +166,21 @@ public final class AdminService {
                         return Submission.repeated(transaction, earlier.get());
                       }
 
+                      Optional<Refusal> ofOwner = Owners.admit(rights, request, transaction);
+                      rights
+                          .tenant()
+                          .ifPresent(it -> owners.requireRoom(it.name(), request, transaction));
                       Refusable storable =
                           operation.storableAt(transaction.state().version().active());
                       requireRoom(
                           transaction.bytesAheadOf(storable.locks(transaction.state())),
                           mostLiveBytes);
-                      Optional<Refusal> refusal = storable.refusalOnArrival(transaction);
+                      Optional<Refusal> refusal =
+                          ofOwner
+                              .or(() -> storable.refusalOnArrival(transaction))
+                              .or(
+                                  () ->
+                                      OwnerShare.refusal(transaction.state(), submitter, storable));
                       refusal.ifPresent(it -> requireRoomFor(it, transaction));
                       Duration left = deadline.minus(timeUnderWay(request, transaction));
 
@@ -170,6 +192,9 @@ public final class AdminService {
                               dueMicros(request, left, transaction),
                               isAttended);
                       transaction.attribute(id, submitter);
+                      rights
+                          .tenant()
+                          .ifPresent(it -> owners.submitted(it.name(), request, id, transaction));
                       if (refusal.isPresent()) {
                         transaction.cancel(id, refusal.get().asReason());
                       } else if (left.isZero()) {
@@ -252,7 +277,7 @@ public final class AdminService {
 
   public CompletableFuture<Operation> getOperation(GetOperationRequest request) {
     var id = new ProcedureId(request.getId());
-    boolean attends = request.getAttends() && AccessControl.callerHas(AccessRole.ADMIN);
+    boolean attends = request.getAttends();
     if (attends) {
       attendance.noteAskedAbout(id);
     }
@@ -296,19 +321,26 @@ public final class AdminService {
 
   public CompletableFuture<CancelReply> cancel(CancelRequest request) {
     var id = new ProcedureId(request.getId());
-    String reason =
-        "cancelled" + OperationParser.canceller(request).map(it -> " by " + it).orElse("");
+    Rights rights = callers.of(request.getOnBehalfOf());
+    Optional<String> canceller =
+        rights.tenant().map(CertificateHolder::name).or(() -> OperationParser.canceller(request));
+    String reason = "cancelled" + canceller.map(it -> " by " + it).orElse("");
     return engine.transact(
         transaction -> {
-          if (transaction.procedure(id).isEmpty()) {
+          Optional<ProcedureStatus> found = transaction.procedure(id);
+          if (!Owners.commands(rights, found.map(ProcedureStatus::submitter).orElse(""))) {
+            throw rights.denial("needs the role admin to cancel what it has not submitted");
+          }
+          if (found.isEmpty()) {
             throw unknown(id);
           }
           return CancelReply.newBuilder().setAccepted(transaction.cancel(id, reason)).build();
         });
   }
 
-  public CompletableFuture<ListTablesReply> listTables() {
-    return listings.make(view -> StatusViews.tables(view.state(), loads, detector));
+  public CompletableFuture<ListTablesReply> listTables(ListTablesRequest request) {
+    return listings.make(
+        view -> StatusViews.tables(view.state(), request.getTable(), loads, detector));
   }
 
   public CompletableFuture<ListSnapshotsReply> listSnapshots(ListSnapshotsRequest request) {
@@ -338,6 +370,7 @@ public final class AdminService {
   ClusterStatus status(View<ClusterState> view) {
     return StatusViews.status(view, engine.generation(), storage, loads, detector).toBuilder()
         .addAllAutomations(balancer.status(view.state()))
+        .addAllBackupSchedules(ScheduleViews.of(view))
         .setTimeInDoubt(view.state().time().inDoubt())
         .build();
   }

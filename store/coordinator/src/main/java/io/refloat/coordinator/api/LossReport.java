@@ -39,7 +39,8 @@ final class LossReport {
     var tables = new HashMap<TableId, String>();
     findings.image().tables().forEach(it -> tables.put(it.schema().table(), it.schema().name()));
     var index = new LossIndex(findings.losses());
-    FileHolder.allIn(findings.image())
+    findings
+        .holders()
         .filter(holder -> index.hitsOn(holder).findAny().isPresent())
         .sorted(SHARDS_FIRST)
         .forEach(

@@ -1,8 +1,10 @@
 package io.refloat.coordinator.api;
 
+import io.refloat.backup.PathDigests;
 import io.refloat.coordinator.core.Term;
 import io.refloat.coordinator.operations.AbandonLost;
 import io.refloat.coordinator.recovery.LossClaims;
+import io.refloat.coordinator.snapshots.ManifestFiles;
 import io.refloat.coordinator.state.CheckpointRef;
 import io.refloat.coordinator.state.ClusterImage;
 import io.refloat.coordinator.state.FencedWalState;
@@ -13,6 +15,7 @@ import io.refloat.coordinator.state.Loss;
 import io.refloat.coordinator.state.LossIndex;
 import io.refloat.coordinator.state.RecoveryState;
 import io.refloat.coordinator.state.Snapshot;
+import io.refloat.coordinator.state.SnapshotManifest;
 import io.refloat.coordinator.state.SortedFileRef;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.admin.ListLossesReply;
@@ -49,8 +52,16 @@ import java.util.stream.Stream;
 record LossSurvey(Term term, Predicate<IncarnationId> isBeingGivenUp, LossClaims claims) {
   private static final int PAGE = 4096;
 
-  /** The losses from which some shard of the image suffers. */
-  record Findings(ClusterImage image, List<Loss> losses) {}
+  /**
+   * The losses from which some holder in the image suffers.
+   *
+   * @param stored the references to lost files that only manifests have
+   */
+  record Findings(ClusterImage image, List<FileHolder.OfStoredFiles> stored, List<Loss> losses) {
+    Stream<FileHolder> holders() {
+      return Stream.concat(FileHolder.allIn(image), stored.stream());
+    }
+  }
 
   /** Only what storage or a client knows to be lost, which takes no image if that is nothing. */
   ListLossesReply glance() {
@@ -120,30 +131,50 @@ record LossSurvey(Term term, Predicate<IncarnationId> isBeingGivenUp, LossClaims
   }
 
   private List<Loss> among(Set<String> paths) {
-    Set<String> unlisted = neededBy(image());
+    ClusterImage image = image();
+    Set<String> unlisted = neededBy(image);
+    manifests()
+        .holdersOf(paths, image.snapshots())
+        .forEach(holder -> holder.files().forEach(it -> unlisted.add(it.path())));
     unlisted.retainAll(paths);
     listLost().forEach(it -> unlisted.remove(it.path().name()));
     unlisted.removeIf(this::isListed);
     return survey(unlisted).losses().stream().filter(loss -> paths.contains(loss.path())).toList();
   }
 
-  /** What the image refers to, and storage does not list. */
+  /** What the image refers to, itself or by manifests, and storage does not list. */
   Set<String> unlisted(ClusterImage image) {
-    Set<String> paths = neededBy(image);
+    var held = new Holdings(image);
+    Set<String> paths = held.needed();
+    var listed = new PathDigests();
     for (String folder : StorageLayout.FOLDERS) {
       List<StoragePath> page = term.storage().list(folder, "", PAGE);
       while (!page.isEmpty()) {
         page.forEach(path -> paths.remove(path.name()));
+        page.forEach(path -> listed.add(path.name()));
         page = term.storage().list(folder, page.getLast().name(), PAGE);
       }
+    }
+    for (SnapshotManifest manifest : held.manifests()) {
+      manifests()
+          .unlessLost(manifest, () -> manifests().pathsIn(manifest))
+          .orElse(List.of())
+          .stream()
+          .filter(path -> !listed.contains(path) && !held.named().contains(path))
+          .forEach(paths::add);
     }
     return paths;
   }
 
-  /** A file or log that the snapshot needs, if storage has lost one that is not given up. */
+  private ManifestFiles manifests() {
+    return new ManifestFiles(term.storage());
+  }
+
+  /** A file or log that a loaded snapshot needs, if storage has lost one that is not given up. */
   Optional<String> anyLostOf(Snapshot snapshot) {
     Optional<String> file =
-        anyLostOf(snapshot.files().filter(it -> !it.givenUp()).map(SortedFileRef::path).toList());
+        anyLostOf(
+            snapshot.filesInMemory().filter(it -> !it.givenUp()).map(SortedFileRef::path).toList());
     if (file.isPresent() || snapshot.isFlushed()) {
       return file;
     }
@@ -217,7 +248,10 @@ record LossSurvey(Term term, Predicate<IncarnationId> isBeingGivenUp, LossClaims
     var lost = new LinkedHashMap<String, List<Entries>>();
     listed.forEach(data -> lost.put(data.path().name(), data.entries()));
     unlisted.forEach(path -> lost.put(path, List.of(Entries.ALL)));
-    var losses = new ArrayList<>(felt(image, lossesIn(image, lost, lacksLastSpan)).toList());
+    var stored = manifests().holdersOf(lost.keySet(), image.snapshots());
+    var losses =
+        new ArrayList<>(
+            felt(new Findings(image, stored, lossesIn(image, lost, lacksLastSpan))).toList());
     var cutShort = new TreeSet<>(image.history().openLosses());
     losses.forEach(it -> cutShort.remove(it.path()));
     listed.stream()
@@ -225,7 +259,7 @@ record LossSurvey(Term term, Predicate<IncarnationId> isBeingGivenUp, LossClaims
         .forEach(it -> cutShort.add(it.path().name()));
     // Their shards have gone on without those entries, and nothing records which shards they were.
     cutShort.forEach(path -> losses.add(new Loss(Loss.Kind.LOG, path, IncarnationId.NONE)));
-    return new Findings(image, losses);
+    return new Findings(image, stored, losses);
   }
 
   private List<Loss> lossesIn(
@@ -255,21 +289,25 @@ record LossSurvey(Term term, Predicate<IncarnationId> isBeingGivenUp, LossClaims
           .forEach(path -> losses.add(new Loss(Loss.Kind.RUNS, path, manifest.server())));
     }
     lost.keySet().stream()
-        .filter(path -> path.startsWith(StorageLayout.SORTED_FILES))
+        .filter(
+            path ->
+                path.startsWith(StorageLayout.SORTED_FILES)
+                    || path.startsWith(StorageLayout.SNAPSHOT_MANIFESTS))
         .sorted()
         .forEach(path -> losses.add(new Loss(Loss.Kind.SORTED_FILE, path, IncarnationId.NONE)));
     return losses;
   }
 
   /** Those from which some holder suffers. */
-  private static Stream<Loss> felt(ClusterImage image, List<Loss> losses) {
+  private static Stream<Loss> felt(Findings all) {
+    List<Loss> losses = all.losses();
     if (losses.isEmpty()) {
       return Stream.empty();
     }
     var index = new LossIndex(losses);
-    var held = new Holdings(image);
+    var held = new Holdings(all.image());
     Set<Loss> felt =
-        FileHolder.allIn(image)
+        all.holders()
             .flatMap(index::hitsOn)
             .filter(hit -> hit.awaitsSalvage() || !held.isGivenUpRun(hit.loss().path()))
             .map(LossIndex.Hit::loss)

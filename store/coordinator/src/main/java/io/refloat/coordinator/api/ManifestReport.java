@@ -1,11 +1,14 @@
 package io.refloat.coordinator.api;
 
 import io.refloat.coordinator.core.Effect;
+import io.refloat.coordinator.recovery.HandoverReport;
 import io.refloat.coordinator.state.CheckpointRef;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.IncarnationId;
 import io.refloat.procedure.Transaction;
+import io.refloat.protocol.StorageLayout;
+import io.refloat.protocol.control.ClosingCheckpoint;
 import io.refloat.protocol.control.ManifestPlace;
 import io.refloat.protocol.control.RecordManifestRequest;
 import java.util.HashSet;
@@ -22,7 +25,24 @@ record ManifestReport(IncarnationId server, CheckpointRef.Place place, Set<Long>
   private static final int MAX_LOCATOR_BYTES = 4096;
 
   static ManifestReport of(RecordManifestRequest request) {
-    ManifestPlace at = request.getManifest();
+    return new ManifestReport(
+        new IncarnationId(request.getIncarnation()),
+        placeOf(request.getManifest()),
+        new HashSet<>(request.getEarlierFilesList()));
+  }
+
+  /** A report for each of its shards. */
+  static List<HandoverReport> partsOf(ClosingCheckpoint closing, IncarnationId server) {
+    if (!StorageLayout.isClosingCheckpoint(closing.getId())
+        || StorageLayout.writerOf(closing.getId()) != server.value()) {
+      throw new IllegalArgumentException("that is no id of this server's closing checkpoints");
+    }
+    var id = new IncarnationId(closing.getId());
+    CheckpointRef.Place place = placeOf(closing.getManifest());
+    return closing.getPartsList().stream().map(it -> HandoverReport.of(it, id, place)).toList();
+  }
+
+  private static CheckpointRef.Place placeOf(ManifestPlace at) {
     if (at.getFile() < 1
         || at.getOffset() < 0
         || at.getBytes() < 0
@@ -30,11 +50,8 @@ record ManifestReport(IncarnationId server, CheckpointRef.Place place, Set<Long>
         || at.getLocator().size() > MAX_LOCATOR_BYTES) {
       throw new IllegalArgumentException("the place of the manifest is out of range");
     }
-    return new ManifestReport(
-        new IncarnationId(request.getIncarnation()),
-        new CheckpointRef.Place(
-            at.getFile(), at.getLocator(), at.getOffset(), at.getBytes(), at.getTailEntry()),
-        new HashSet<>(request.getEarlierFilesList()));
+    return new CheckpointRef.Place(
+        at.getFile(), at.getLocator(), at.getOffset(), at.getBytes(), at.getTailEntry());
   }
 
   /**

@@ -1,6 +1,8 @@
 package io.refloat.coordinator.api;
 
 import com.google.common.primitives.Ints;
+import io.refloat.coordinator.access.CallRules;
+import io.refloat.coordinator.access.CallerRights;
 import io.refloat.coordinator.assignment.Reassignment;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.recovery.ReceiptChecker;
@@ -38,7 +40,8 @@ public final class MapService {
       Engine<ClusterState, ClusterChange, Effect> engine,
       Environment environment,
       BooleanSupplier isAlone,
-      ReceiptChecker receipts) {
+      ReceiptChecker receipts,
+      CallerRights callers) {
     this.receipts = receipts;
     this.isAlone = isAlone;
     publisher = new ShardMapPublisher(engine, environment);
@@ -46,7 +49,10 @@ public final class MapService {
         new WatchSessions(
             (request, until) -> {
               OperationParser.name("table", request.getTable());
-              return publisher.watch(request, until);
+              return CallRules.whileReading(
+                  callers.of(request.getOnBehalfOf()),
+                  request.getTable(),
+                  () -> publisher.watch(request, until));
             },
             environment,
             Ints.saturatedCast(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_WATCH));

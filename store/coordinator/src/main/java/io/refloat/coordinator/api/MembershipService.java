@@ -6,6 +6,7 @@ import io.refloat.coordinator.core.StateWire;
 import io.refloat.coordinator.detection.DeathCause;
 import io.refloat.coordinator.detection.Evictions;
 import io.refloat.coordinator.detection.FailureDetector;
+import io.refloat.coordinator.placement.LoadReport;
 import io.refloat.coordinator.placement.ReportedLoads;
 import io.refloat.coordinator.recovery.FileReport;
 import io.refloat.coordinator.recovery.HandoverReport;
@@ -38,13 +39,10 @@ import io.refloat.protocol.control.RecordFilesReply;
 import io.refloat.protocol.control.RecordFilesRequest;
 import io.refloat.protocol.control.RecordManifestReply;
 import io.refloat.protocol.control.RecordManifestRequest;
-import io.refloat.protocol.control.ShardLoad;
 import io.refloat.storage.Locator;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -58,9 +56,6 @@ public final class MembershipService {
 
   /** As a record it may take twice this, which still fits in an entry of the log. */
   private static final int MAX_REPORT_BYTES = 12 << 20;
-
-  /** So that no sum over a server's shards can overflow. */
-  private static final long MOST_UNFLUSHED_BYTES = 1L << 40;
 
   /** The engine leaves it to its callers to bound what they post. */
   private static final int MAX_HEARTBEATS_WAITING = 20_000;
@@ -157,10 +152,8 @@ public final class MembershipService {
           new OverloadedException("too many heartbeats are waiting"));
     }
     var server = new IncarnationId(request.getIncarnation());
-    var shards = new HashMap<ShardId, ReportedLoads.Load>();
-    for (ShardLoad load : request.getLoadsList()) {
-      shards.put(new ShardId(load.getShardId()), loadOf(load));
-    }
+    var shards =
+        request.getLoadsCount() == 0 ? LoadReport.NONE : new LoadReport(request.getLoadsList());
     var stalled = Duration.ofMillis(Integer.toUnsignedLong(request.getLogStalledMillis()));
     var overslept = Duration.ofMillis(Integer.toUnsignedLong(request.getOversleptMillis()));
     var unanswered =
@@ -172,7 +165,7 @@ public final class MembershipService {
           if (transaction.state().servers().isLiving(server)) {
             loads.reportLogEnd(server, request.getLogEditsEnd());
           }
-          lost.heard(transaction, server, request.getHighestEpoch());
+          lost.heard(transaction, server, request);
           roomReports.accept(request);
           detector.heartbeat(server, stalled, unanswered, overslept);
           usual.complete(
@@ -205,19 +198,16 @@ public final class MembershipService {
   private HeartbeatReply replyWithTime(
       ClusterState state, IncarnationId server, ClockReport report) {
     ClusterTime now = time.heard(state, state.servers().get(server), report);
-    return HeartbeatReply.newBuilder().setTime(now).build();
-  }
-
-  private static ReportedLoads.Load loadOf(ShardLoad load) {
-    return new ReportedLoads.Load(
-        Math.max(load.getRequestsPerSecond(), 0),
-        Math.clamp(load.getUnflushedBytes(), 0, MOST_UNFLUSHED_BYTES));
+    return HeartbeatReply.newBuilder()
+        .setTime(now)
+        .addAllKeptBackEpochs(lost.keptBackOn(state, server))
+        .build();
   }
 
   private boolean heard(
       Transaction<ClusterState, ClusterChange, Effect> transaction,
       IncarnationId server,
-      Map<ShardId, ReportedLoads.Load> shards,
+      LoadReport shards,
       ClockReport report) {
     ServerRegistry servers = transaction.state().servers();
     if (!servers.isLiving(server)) {
@@ -229,8 +219,7 @@ public final class MembershipService {
     }
     // Most heartbeats have no report, and a server that has been emptied never sends one.
     if (!shards.isEmpty() || transaction.state().shardsOn(server).isEmpty()) {
-      loads.report(server, shards);
-      loads.ranking().report(server, shards, transaction.state());
+      loads.report(server, shards, transaction.state());
     }
     return true;
   }
@@ -265,16 +254,17 @@ public final class MembershipService {
     for (FileChange change : request.getChangesList()) {
       Optional<HandoverReport> handover = HandoverReport.of(change);
       if (handover.isPresent()) {
-        recordings.add(
-            transaction -> {
-              lost.closed(transaction, server, handover.get());
-              return handover.get().record(transaction, server);
-            });
+        recordings.add(transaction -> record(transaction, server, handover.get()));
       } else {
         FileReport report = FileReport.of(change);
         reports.add(report);
         recordings.add(transaction -> report.record(transaction, server));
       }
+    }
+    if (request.hasClosing()) {
+      // All in one record, since the file goes as soon as no shard refers to it.
+      ManifestReport.partsOf(request.getClosing(), server)
+          .forEach(part -> recordings.add(transaction -> record(transaction, server, part)));
     }
     return engine.transact(
         transaction -> {
@@ -290,6 +280,14 @@ public final class MembershipService {
           request.getMovedList().forEach(moved -> recordMove(transaction, server, moved));
           return reply.build();
         });
+  }
+
+  private boolean record(
+      Transaction<ClusterState, ClusterChange, Effect> transaction,
+      IncarnationId server,
+      HandoverReport handover) {
+    lost.closed(transaction, server, handover);
+    return handover.record(transaction, server);
   }
 
   private CompletableFuture<RecordFilesReply> recordOpens(

@@ -2,16 +2,12 @@ package io.refloat.coordinator.api;
 
 import com.google.common.base.CharMatcher;
 import com.google.protobuf.ByteString;
-import io.refloat.backup.BackupLocation;
-import io.refloat.backup.FileCopier;
 import io.refloat.coordinator.core.SettingsWire;
 import io.refloat.coordinator.core.StateWire;
-import io.refloat.coordinator.core.TransferOrder;
 import io.refloat.coordinator.operations.AlterTable;
 import io.refloat.coordinator.operations.AttachFiles;
 import io.refloat.coordinator.operations.CloneOptions;
 import io.refloat.coordinator.operations.CloneTable;
-import io.refloat.coordinator.operations.CreateBackup;
 import io.refloat.coordinator.operations.CreateSnapshot;
 import io.refloat.coordinator.operations.CreateTable;
 import io.refloat.coordinator.operations.DeleteSnapshot;
@@ -27,7 +23,6 @@ import io.refloat.coordinator.operations.MoveShard;
 import io.refloat.coordinator.operations.Operation;
 import io.refloat.coordinator.operations.Refusable;
 import io.refloat.coordinator.operations.ReplaceRows;
-import io.refloat.coordinator.operations.RestoreBackup;
 import io.refloat.coordinator.operations.SplitShard;
 import io.refloat.coordinator.operations.StageFiles;
 import io.refloat.coordinator.operations.SwitchAutomation;
@@ -41,13 +36,13 @@ import io.refloat.environment.RackNames;
 import io.refloat.procedure.Token;
 import io.refloat.protocol.Limits;
 import io.refloat.protocol.UndoNames;
-import io.refloat.protocol.admin.BackupCopy;
 import io.refloat.protocol.admin.CancelRequest;
 import io.refloat.protocol.admin.SnapshotSource;
 import io.refloat.protocol.admin.SubmitRequest;
 import io.refloat.protocol.security.AccessControl;
 import io.refloat.protocol.security.AccessRole;
 import io.refloat.protocol.security.CertificateHolder;
+import io.refloat.protocol.security.Rights;
 import io.refloat.protocol.table.FamilySchema;
 import io.refloat.protocol.table.Granularity;
 import io.refloat.protocol.table.KeyRange;
@@ -85,6 +80,7 @@ final class OperationParser {
           new SwitchAutomation(
               automation(request.getSwitchAutomation().getAutomation()),
               request.getSwitchAutomation().getOn());
+      case CHANGE_RULES -> RulesParser.operation(request.getChangeRules());
       case CREATE_SNAPSHOT ->
           new CreateSnapshot(
               name("table", request.getTable()),
@@ -113,9 +109,10 @@ final class OperationParser {
               name("table", request.getTable()),
               range(request.getDeleteRows()),
               !request.getPurge());
-      case CREATE_BACKUP ->
-          new CreateBackup(order(request, request.getCreateBackup()).freeingTable(), 0);
-      case RESTORE_BACKUP -> restore(request, request.getRestoreBackup());
+      case CREATE_BACKUP -> BackupParser.create(request);
+      case RESTORE_BACKUP -> BackupParser.restore(request);
+      case SET_BACKUP_SCHEDULE -> BackupParser.setSchedule(request.getSetBackupSchedule());
+      case REMOVE_BACKUP_SCHEDULE -> BackupParser.removeSchedule(request.getRemoveBackupSchedule());
       case STAGE_FILES -> new StageFiles(name("table", request.getTable()));
       case ATTACH_FILES ->
           new AttachFiles(
@@ -124,25 +121,6 @@ final class OperationParser {
               request.getAttachFiles().getFilesList());
       default -> onTable(name("table", request.getTable()), request);
     };
-  }
-
-  private static RestoreBackup restore(SubmitRequest request, BackupCopy copy) {
-    require(copy.getMaxAgeMicros() >= 0, "the age limit is too long");
-    Optional<Long> age =
-        copy.hasMaxAgeMicros() ? Optional.of(copy.getMaxAgeMicros()) : Optional.empty();
-    return new RestoreBackup(order(request, copy), age, 0);
-  }
-
-  private static TransferOrder order(SubmitRequest request, BackupCopy copy) {
-    long rate = copy.hasBytesPerSecond() ? copy.getBytesPerSecond() : FileCopier.USUAL_RATE;
-    require(rate >= 1 << 10 && rate <= 1L << 40, "a rate is from 1 KiB to 1 TiB a second");
-    return new TransferOrder(
-        request.hasRestoreBackup(),
-        name("table", request.getTable()),
-        name("backup", copy.getName()),
-        new BackupLocation(copy.getWhere()),
-        rate,
-        false);
   }
 
   private static long expiry(long micros) {
@@ -251,8 +229,11 @@ final class OperationParser {
     return CharMatcher.javaIsoControl().replaceFrom(name, '?');
   }
 
-  /** A repeat may come from somebody else, or with another deadline, but asks for the same. */
-  static Token token(SubmitRequest request) {
+  /**
+   * A repeat may come from another admin, or with another deadline, but asks for the same. Each
+   * owner has tokens of its own, so that it can use up nobody else's.
+   */
+  static Token token(SubmitRequest request, Rights rights) {
     int length = request.getToken().length();
     require(
         length >= 1 && length <= MAX_TOKEN_LENGTH,
@@ -262,8 +243,10 @@ final class OperationParser {
             .clearToken()
             .clearDeadlineMillis()
             .clearAttendedSinceMicros()
-            .clearClaimedSubmitter();
-    return Token.of(request.getToken(), asked.build().toByteArray());
+            .clearClaimedSubmitter()
+            .clearOnBehalfOf();
+    String owner = rights.tenant().map(it -> it.name() + "\n").orElse("");
+    return Token.of(owner + request.getToken(), asked.build().toByteArray());
   }
 
   static Duration deadline(SubmitRequest request) {
@@ -431,7 +414,7 @@ final class OperationParser {
     families.forEach(name -> require(seen.add(name), "family '" + name + "' is named twice"));
   }
 
-  private static void require(boolean valid, String otherwise) {
+  static void require(boolean valid, String otherwise) {
     if (!valid) {
       throw new IllegalArgumentException(otherwise);
     }

@@ -36,7 +36,7 @@ final class SnapshotViews {
         .setState(stateOf(snapshot, view.state()))
         .setOrigin(head.origin())
         .setRange(StateWire.range(head.range()))
-        .setShards(snapshot.parts().size())
+        .setShards(snapshot.totals().shards())
         .setStoredBytes(snapshot.totals().storedBytes())
         .setCreatedMicros(head.createdMicros())
         .setExpiresMicros(head.isForUndo() ? expires : head.expiresMicros())

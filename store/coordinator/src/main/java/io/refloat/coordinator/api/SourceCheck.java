@@ -40,8 +40,7 @@ record SourceCheck(LossSurvey losses, Effect.Verify order) {
     if (!(result instanceof CallResult.Replied(Optional<String> lost))) {
       transaction.after(PAUSE, this::run);
     } else if (lost.isPresent()) {
-      transaction.cancel(
-          order.operation(), "it needs " + lost.get() + ", which is lost: see 'refloat lost list'");
+      transaction.cancel(order.operation(), Effect.Verify.reasonToRollBack(lost.get()));
     } else {
       transaction.answer(order.operation());
     }

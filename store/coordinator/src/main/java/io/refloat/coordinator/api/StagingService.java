@@ -2,22 +2,27 @@ package io.refloat.coordinator.api;
 
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import io.refloat.coordinator.access.CallerRights;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.core.StateWire;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.LoadStamps;
 import io.refloat.coordinator.state.StagedLoad;
+import io.refloat.coordinator.state.TableSpace;
 import io.refloat.procedure.Engine;
 import io.refloat.procedure.ProcedureId;
 import io.refloat.procedure.Transaction;
 import io.refloat.procedure.View;
 import io.refloat.protocol.Limits;
+import io.refloat.protocol.access.Level;
 import io.refloat.protocol.bulkload.LoadStamp;
 import io.refloat.protocol.bulkload.RecordStagedFileReply;
 import io.refloat.protocol.bulkload.RecordStagedFileRequest;
 import io.refloat.protocol.bulkload.RenewLoadReply;
 import io.refloat.protocol.bulkload.RenewLoadRequest;
+import io.refloat.protocol.security.Proxies;
+import io.refloat.protocol.security.Rights;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -30,22 +35,35 @@ public final class StagingService {
   private static final int RECORDS_PER_LEASE = 12;
 
   private final Engine<ClusterState, ClusterChange, Effect> engine;
+  private final CallerRights callers;
 
-  public StagingService(Engine<ClusterState, ClusterChange, Effect> engine) {
+  public StagingService(Engine<ClusterState, ClusterChange, Effect> engine, CallerRights callers) {
     this.engine = engine;
+    this.callers = callers;
   }
 
   /** Waits for the first step of a load that has only just been submitted. */
   public CompletableFuture<RenewLoadReply> renew(RenewLoadRequest request) {
+    Rights rights = callers.of(Proxies.ITSELF);
+    rights.requireOwningAny();
+    if (request.hasProposed() && rights.tenant().isPresent()) {
+      throw rights.denial("may not choose the timestamp of a load");
+    }
     long id = request.getLoad();
     return engine
         .watch(
             new StagedLoad.Key(id), Limits.CALL_TIMEOUT, view -> !isAboutToBegin(view, id), _ -> id)
-        .thenCompose(_ -> engine.transact(transaction -> renew(transaction, request)));
+        .thenCompose(_ -> engine.transact(transaction -> renew(transaction, request, rights)));
   }
 
   private static RenewLoadReply renew(
-      Transaction<ClusterState, ClusterChange, Effect> transaction, RenewLoadRequest request) {
+      Transaction<ClusterState, ClusterChange, Effect> transaction,
+      RenewLoadRequest request,
+      Rights rights) {
+    transaction
+        .state()
+        .load(request.getLoad())
+        .ifPresent(it -> rights.require(Level.OWN, it.schema().name()));
     StagedLoad load = live(transaction, request.getLoad());
     noteAlive(transaction, load, Math.clamp(request.getPercent(), load.percent(), 100));
     return RenewLoadReply.newBuilder()
@@ -88,11 +106,19 @@ public final class StagingService {
             throw refusal(
                 "the files of all bulk loads fill an eighth of the coordinator's heap; write fewer and larger ones, or enlarge it");
           }
+          requireSpace(transaction.state(), load, request.getFile().getBytes());
           noteAlive(transaction, load, load.percent());
           transaction.change(
               new ClusterChange.FileStaged(load.id(), StateWire.file(request.getFile())));
           return RecordStagedFileReply.getDefaultInstance();
         });
+  }
+
+  private static void requireSpace(ClusterState state, StagedLoad load, long bytes) {
+    Optional<String> why = TableSpace.refusal(state, load.schema().name(), bytes);
+    if (why.isPresent()) {
+      throw Status.OUT_OF_RANGE.withDescription(why.get()).asRuntimeException();
+    }
   }
 
   private static void noteAlive(

@@ -39,11 +39,13 @@ final class StatusViews {
 
   private StatusViews() {}
 
-  static ListTablesReply tables(ClusterState state, ReportedLoads loads, FailureDetector detector) {
+  static ListTablesReply tables(
+      ClusterState state, String only, ReportedLoads loads, FailureDetector detector) {
     var availability = Availability.of(state, detector);
     var reply = ListTablesReply.newBuilder().setTimeMicros(state.time().micros());
     for (TableState table : state.tables()) {
-      if (table.stage() == TableState.Stage.SERVING) {
+      if (table.stage() == TableState.Stage.SERVING
+          && (only.isEmpty() || only.equals(table.schema().name()))) {
         reply
             .addTablesBuilder()
             .setOfflineShards(availability.offlineShardsOf(table))

@@ -1,6 +1,6 @@
 package io.refloat.coordinator.assignment;
 
-import static java.util.Comparator.comparingLong;
+import static java.util.Comparator.comparingDouble;
 
 import java.util.HashSet;
 import java.util.PriorityQueue;
@@ -13,15 +13,18 @@ import java.util.Set;
  * operation's round comes.
  */
 final class AdmissionQueue {
-  private record Entry(long round, int backlog, long operation) {}
+  private record Entry(double round, int backlog, long operation) {}
 
   private final Queue<Entry> entries =
       new PriorityQueue<>(
-          comparingLong(Entry::round)
+          comparingDouble(Entry::round)
               .thenComparingInt(Entry::backlog)
               .thenComparingLong(Entry::operation));
   private final Set<Long> operations = new HashSet<>();
-  private long round;
+  private double round;
+
+  /** How many of the waiting operations have their turn in one round. */
+  private double turnsPerRound;
 
   /**
    * One that is here already keeps its place.
@@ -32,6 +35,7 @@ final class AdmissionQueue {
   void add(long operation, int backlog) {
     if (operations.add(operation)) {
       entries.add(new Entry(round + backlog, backlog, operation));
+      turnsPerRound += 1.0 / backlog;
     }
   }
 
@@ -41,7 +45,9 @@ final class AdmissionQueue {
 
   long removeFirst() {
     Entry first = entries.remove();
-    round = first.round();
+    // A leap to its round would put a newcomer behind all of a flood that has the same one.
+    round += 1 / turnsPerRound;
+    turnsPerRound = entries.isEmpty() ? 0 : turnsPerRound - 1.0 / first.backlog();
     operations.remove(first.operation());
     return first.operation();
   }

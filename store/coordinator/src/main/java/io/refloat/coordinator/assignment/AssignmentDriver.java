@@ -13,11 +13,11 @@ import io.refloat.coordinator.state.IncarnationId;
 import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.ShardState;
 import io.refloat.coordinator.state.TargetState;
+import io.refloat.coordinator.waves.WaveSender;
 import io.refloat.environment.Backoff;
 import io.refloat.procedure.Transaction;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -46,7 +46,7 @@ public final class AssignmentDriver {
   private final PlacementQueue unplaced;
   private final Reassigner reassigner;
   private final Handovers handovers;
-  private final Set<ShardId> resting = new HashSet<>();
+  private final ShardTasks tasks = new ShardTasks();
   private final Set<ShardId> awaitingGate = new LinkedHashSet<>();
   private Set<ShardId> changed = new LinkedHashSet<>();
 
@@ -55,15 +55,16 @@ public final class AssignmentDriver {
       FailureDetector detector,
       PlacementGate gate,
       ReportedLoads loads,
-      WalSplitPlanner tails) {
+      WalSplitPlanner tails,
+      WaveSender waves) {
     this.term = term;
     this.detector = detector;
     this.gate = gate;
 
-    this.pending = new PendingCommands(loads);
-    this.slowOpens = new SlowOpenPolicy(term, pending, detector);
-    this.handovers = new Handovers(term);
-    this.commands = new CommandDispatcher(term, pending, slowOpens, tails, handovers);
+    this.pending = new PendingCommands(tasks, loads);
+    this.slowOpens = new SlowOpenPolicy(term, tasks, pending, detector);
+    this.handovers = new Handovers(term, tasks);
+    this.commands = new CommandDispatcher(term, pending, slowOpens, tails, handovers, waves);
     this.admission = new OperationAdmission(term, detector);
     this.quarantine = new Quarantine(term);
     this.crashCounts = new CrashCountReset(term);
@@ -71,7 +72,14 @@ public final class AssignmentDriver {
     this.flushes = new StalledFlushes(term);
     this.reassigner =
         new Reassigner(
-            term, new HeirPlanner(term, loads), tails, gate, commands, detector, this::isFit);
+            term,
+            new HeirPlanner(term, loads, tails, waves),
+            loads,
+            tails,
+            gate,
+            commands,
+            detector,
+            this::isFit);
   }
 
   /** Takes note of a shard, for the next {@link #settle}. */
@@ -173,8 +181,11 @@ public final class AssignmentDriver {
       slowOpens.forget(shard.id());
     }
 
+    if (shard.isSettled()) {
+      tasks.forget(shard.id());
+    }
     if (shard.phase() != Phase.CLOSED) {
-      resting.remove(shard.id());
+      tasks.peek(shard.id()).isResting = false;
       return false;
     }
     return shard.goal().isServing() && findServer(transaction, shard);
@@ -182,9 +193,10 @@ public final class AssignmentDriver {
 
   private boolean findServer(
       Transaction<ClusterState, ClusterChange, Effect> transaction, ShardState shard) {
-    int abandoned = slowOpens.abandonedOpens(shard.id());
-    if (abandoned > 0 && resting.add(shard.id())) {
-      lookAgain(transaction, shard.id(), ELSEWHERE.after(abandoned));
+    ShardTasks.Task task = tasks.peek(shard.id());
+    if (task.failedOpens > 0 && !task.isResting) {
+      task.isResting = true;
+      lookAgain(transaction, shard.id(), ELSEWHERE.after(task.failedOpens));
       return false;
     }
     if (shard.isQuarantined()) {
@@ -230,10 +242,9 @@ public final class AssignmentDriver {
     quarantine.forget(shard);
     crashCounts.forget(shard);
     flushes.forget(shard);
-    handovers.forget(shard);
     slowOpens.forget(shard);
 
-    resting.remove(shard);
     unplaced.remove(shard);
+    tasks.forget(shard);
   }
 }

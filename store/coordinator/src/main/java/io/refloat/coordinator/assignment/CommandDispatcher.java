@@ -2,10 +2,10 @@ package io.refloat.coordinator.assignment;
 
 import static java.util.Objects.requireNonNull;
 
+import io.refloat.coordinator.assignment.CommandRequests.Files;
 import io.refloat.coordinator.assignment.PendingCommand.Kind;
 import io.refloat.coordinator.core.CallResult;
 import io.refloat.coordinator.core.Effect;
-import io.refloat.coordinator.core.StateWire;
 import io.refloat.coordinator.core.Term;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterChange.Advance;
@@ -19,6 +19,8 @@ import io.refloat.coordinator.state.TableDescriptor;
 import io.refloat.coordinator.state.TableId;
 import io.refloat.coordinator.state.TableState;
 import io.refloat.coordinator.state.UnflushedWalRef;
+import io.refloat.coordinator.waves.Letter;
+import io.refloat.coordinator.waves.WaveSender;
 import io.refloat.environment.Backoff;
 import io.refloat.procedure.Transaction;
 import io.refloat.protocol.DraftedOpens;
@@ -27,20 +29,20 @@ import io.refloat.protocol.control.CommandReply;
 import io.refloat.protocol.control.CommandRequest;
 import io.refloat.protocol.control.CommandResult;
 import io.refloat.protocol.control.Compact;
-import io.refloat.protocol.control.DeadLog;
 import io.refloat.protocol.control.Flush;
 import io.refloat.protocol.control.HostingGrpc;
 import io.refloat.protocol.control.Inquiry;
 import io.refloat.protocol.control.ShardCommand;
+import io.refloat.protocol.wave.Answer;
+import io.refloat.protocol.wave.Notice;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,14 +53,14 @@ import org.slf4j.LoggerFactory;
 final class CommandDispatcher {
   private static final Logger log = LoggerFactory.getLogger(CommandDispatcher.class);
 
-  /** Short, so that one slow command does not keep back the news of the others. */
-  private static final Backoff HOLD = new Backoff(Duration.ofMillis(50), Duration.ofMillis(100));
-
-  /** Longer, while there is no news at all. */
+  /** While there is no news at all. A wave's answers come together, so it has no such wait. */
   private static final Duration IDLE_HOLD = Duration.ofSeconds(1);
 
   private static final Backoff RETRY = new Backoff(Duration.ofMillis(20), Duration.ofSeconds(1));
   private static final Duration BREATH = Duration.ofMillis(1);
+
+  /** Each move has calls of its own, so a server that stands still fails hundreds at once. */
+  private static final long WARN_EVERY_NANOS = Duration.ofSeconds(5).toNanos();
 
   private final Term term;
   private final PendingCommands pending;
@@ -66,8 +68,12 @@ final class CommandDispatcher {
   private final SlowOpenPolicy slowOpens;
   private final WalSplitPlanner tails;
   private final Handovers handovers;
+  private final WaveSender waves;
 
   private final List<SentAhead> sentAhead = new ArrayList<>();
+
+  /** The servers whose failed calls the log has just told of, and when. */
+  private final Map<IncarnationId, Long> warnedNanos = new HashMap<>();
 
   /** Opens that were sent before the state had called for them. */
   private record SentAhead(
@@ -80,24 +86,22 @@ final class CommandDispatcher {
       boolean isNewOpen,
       boolean leavesFilesOut,
       Flush.Purpose purpose,
-      boolean mayHandOver,
+      Close close,
       boolean isDropped) {
     ShardCommand.Builder encode() {
+      if (isNewOpen) {
+        return CommandRequests.open(shard, leavesFilesOut ? Files.UNLISTED : Files.LOCATED)
+            .setEpoch(shard.epoch().value());
+      }
       var command =
           ShardCommand.newBuilder().setShardId(shard.id().value()).setEpoch(shard.epoch().value());
-      if (isNewOpen && leavesFilesOut) {
-        return command.setOpenUnlisted(StateWire.open(shard, List.of()));
-      }
       return switch (need.kind()) {
-        case OPEN ->
-            isNewOpen
-                ? command.setOpen(StateWire.open(shard))
-                : command.setInquiry(Inquiry.getDefaultInstance());
+        case OPEN -> command.setInquiry(Inquiry.getDefaultInstance());
         case FLUSH ->
             command.setFlush(
                 Flush.newBuilder().setRequest(need.flushRequest()).setPurpose(purpose));
         case COMPACT -> command.setCompact(Compact.newBuilder().setRequest(need.flushRequest()));
-        case CLOSE -> command.setClose(Close.newBuilder().setMayHandOver(mayHandOver));
+        case CLOSE -> command.setClose(close);
         case DISCARD ->
             command.setClose(Close.newBuilder().setDiscard(true).setWithTable(isDropped));
       };
@@ -109,7 +113,9 @@ final class CommandDispatcher {
       PendingCommands pending,
       SlowOpenPolicy slowOpens,
       WalSplitPlanner tails,
-      Handovers handovers) {
+      Handovers handovers,
+      WaveSender waves) {
+    this.waves = waves;
     this.handovers = handovers;
     this.term = term;
     this.pending = pending;
@@ -123,14 +129,10 @@ final class CommandDispatcher {
     sentAhead.forEach(this::adopt);
     sentAhead.clear();
     ClusterState state = transaction.state();
-    var described = new HashMap<IncarnationId, DeadLog>();
-    Function<IncarnationId, DeadLog> deadLogs =
-        dead ->
-            described.computeIfAbsent(
-                dead, _ -> tails.describe(state, state.deadLog(dead).orElseThrow()));
+    var requests = new CommandRequests(state, tails);
     for (List<PendingCommand> batch : pending.takeDue()) {
       ServerState server = state.servers().get(batch.getFirst().need.server());
-      CommandRequest.Builder request = requestFor(state, server.incarnation(), batch, deadLogs);
+      CommandRequest.Builder request = requestFor(state, server.incarnation(), batch, requests);
       List<Due> commands = batch.stream().map(it -> due(transaction, it)).toList();
       CallResult.Handler<CommandReply> handler = (next, answer) -> answered(next, batch, answer);
       Runnable call =
@@ -158,41 +160,36 @@ final class CommandDispatcher {
       HeirPlan plan,
       Map<Long, HeirPlan.Part> byFirstEpoch) {
     // It settles no earlier opens, since others that were sent ahead are not pending yet.
-    CommandRequest.Builder heading = heading(state, 0).addDeadLogs(tails.describe(state, log));
-    for (IncarnationId earlier : plan.earlierLogs()) {
-      heading.addDeadLogs(tails.describe(state, state.deadLog(earlier).orElseThrow()));
-    }
-    CommandRequest common = heading.build();
+    var deadServers = new ArrayList<>(List.of(log.server()));
+    deadServers.addAll(plan.earlierLogs());
+    Notice shared =
+        Letter.noticeOf(new CommandRequests(state, tails).knowing(log).heading(0, deadServers));
     var schemas = new HashMap<TableId, TableDescriptor>();
     plan.tables().forEach(it -> schemas.put(it, state.table(it).schema()));
-    var durable = new CompletableFuture<Boolean>();
+    var letters = new ArrayList<Supplier<Letter>>();
     byFirstEpoch.forEach(
-        (epoch, part) ->
-            sentAhead.add(
-                new SentAhead(
-                    part.ids(),
-                    epoch,
-                    durable.thenCompose(_ -> send(part, epoch, common, schemas)))));
-    return () -> durable.complete(true);
+        (epoch, part) -> {
+          var answer = new CompletableFuture<Answer>();
+          ServerState heir = part.heir();
+          sentAhead.add(new SentAhead(part.ids(), epoch, answer.thenApply(Answer::getCommand)));
+          letters.add(
+              () ->
+                  new Letter(
+                      heir.address(), heir.rack(), shared, opensOf(part, epoch, schemas), answer));
+        });
+    return () -> waves.send(letters.stream().map(Supplier::get).toList());
   }
 
-  private CompletableFuture<CommandReply> send(
-      HeirPlan.Part part,
-      long firstEpoch,
-      CommandRequest common,
-      Map<TableId, TableDescriptor> schemas) {
+  private Notice opensOf(
+      HeirPlan.Part part, long firstEpoch, Map<TableId, TableDescriptor> schemas) {
     CommandRequest.Builder brief =
-        common.toBuilder()
-            .setTo(term.addressee(part.heir().incarnation()))
-            .setDraft(part.draft())
-            .setFirstEpoch(firstEpoch);
-    part.tables()
-        .forEach(it -> brief.addSchemas(StateWire.schemaToServe(requireNonNull(schemas.get(it)))));
-    CommandRequest request =
-        part.isKept().get() ? brief.build() : DraftedOpens.spellOut(brief.build(), part.opens());
-    return term.network()
-        .call(
-            part.heir().address(), HostingGrpc.getCommandMethod(), request, term.timeouts().call());
+        CommandRequests.address(
+            CommandRequest.newBuilder().setDraft(part.draft()).setFirstEpoch(firstEpoch),
+            term.addressee(part.heir().incarnation()),
+            part.shards(),
+            table -> requireNonNull(schemas.get(table)));
+    return Letter.noticeOf(
+        part.endDraft() ? brief : DraftedOpens.spellOut(brief.build(), part.opens()).toBuilder());
   }
 
   /** If some are no longer wanted, the rest are simply sent again. */
@@ -201,13 +198,6 @@ final class CommandDispatcher {
     if (!batch.isEmpty()) {
       term.whenAnswered(sent.reply(), (next, answer) -> answered(next, batch, answer));
     }
-  }
-
-  private static CommandRequest.Builder heading(ClusterState state, int earlierCalls) {
-    return CommandRequest.newBuilder()
-        .setSteps(state.time().steps().count())
-        .setWaitMillis((int) HOLD.after(earlierCalls + 1).toMillis())
-        .setIdleWaitMillis((int) IDLE_HOLD.toMillis());
   }
 
   private Due due(
@@ -221,7 +211,7 @@ final class CommandDispatcher {
         isNewOpen,
         command.leavesFilesOut(),
         FlushPurposes.of(command.need, transaction),
-        handovers.isAllowed(state, shard),
+        handovers.closeOf(state, shard),
         state.table(shard.table()).stage() == TableState.Stage.DROPPING);
   }
 
@@ -230,21 +220,19 @@ final class CommandDispatcher {
       ClusterState state,
       IncarnationId server,
       List<PendingCommand> batch,
-      Function<IncarnationId, DeadLog> deadLogs) {
+      CommandRequests requests) {
     var request =
-        heading(state, batch.getFirst().calls)
-            .setTo(term.addressee(server))
+        requests
+            .heading(batch.getFirst().calls, deadServersOf(state, batch))
+            .setIdleWaitMillis((int) IDLE_HOLD.toMillis())
             .setOpensSettledBelow(
                 pending.firstEpochOpening(server).orElse(state.counters().epoch() + 1));
-    var tables = new LinkedHashSet<TableId>();
-    for (PendingCommand order : batch) {
-      order.calls++;
-      tables.add(state.shard(order.need.shard()).table());
-    }
-    tables.forEach(
-        table -> request.addSchemas(StateWire.schemaToServe(state.table(table).schema())));
-    deadServersOf(state, batch).forEach(dead -> request.addDeadLogs(deadLogs.apply(dead)));
-    return request;
+    batch.forEach(order -> order.calls++);
+    return CommandRequests.address(
+        request,
+        term.addressee(server),
+        batch.stream().map(order -> state.shard(order.need.shard())).toList(),
+        table -> state.table(table).schema());
   }
 
   /** Those in whose logs the shards that are to be opened have bequests. */
@@ -279,8 +267,9 @@ final class CommandDispatcher {
         failed.add(order);
         continue;
       }
-      slowOpens.heard(order, reply.getProgress());
-      switch (results.get(i).getState()) {
+      CommandResult.State state = results.get(i).getState();
+      slowOpens.heard(order, reply.getProgress(), state == CommandResult.State.DONE);
+      switch (state) {
         case DONE -> done.add(order.need.shard());
         case WORKING -> {
           order.begun = true;
@@ -298,7 +287,8 @@ final class CommandDispatcher {
     // Ever more seldom, since a call is repeated for as long as it fails.
     if (answer instanceof CallResult.Failed(Throwable cause)
         && !failed.isEmpty()
-        && Integer.bitCount(failed.getFirst().calls) == 1) {
+        && Integer.bitCount(failed.getFirst().calls) == 1
+        && mayWarnOf(failed.getFirst().need.server())) {
       reasons.put(cause.toString(), failed);
     }
     reasons.forEach(CommandDispatcher::logFailure);
@@ -308,6 +298,12 @@ final class CommandDispatcher {
     }
     followUp(transaction, working, BREATH);
     followUp(transaction, failed, RETRY.after(batch.getFirst().calls));
+  }
+
+  private boolean mayWarnOf(IncarnationId server) {
+    long now = term.nanos();
+    warnedNanos.values().removeIf(then -> now - then >= WARN_EVERY_NANOS);
+    return warnedNanos.putIfAbsent(server, now) == null;
   }
 
   /** One line for each reason, since a full server refuses thousands of opens. */

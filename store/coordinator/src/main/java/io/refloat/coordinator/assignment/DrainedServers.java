@@ -21,11 +21,15 @@ final class DrainedServers {
   private long otherWasResponsiveNanos;
   private long allOthersFailedNanos;
 
+  /** When a shard could last wait no longer. Moving it off again must not cost that wait anew. */
+  private long overdueNanos;
+
   DrainedServers(Term term, SlowOpenPolicy slowOpens) {
     this.term = term;
     this.slowOpens = slowOpens;
     otherWasResponsiveNanos = term.nanos();
     allOthersFailedNanos = term.nanos() - remembered().toNanos();
+    overdueNanos = allOthersFailedNanos;
   }
 
   /** The others, unless none is left. One that is only late will soon be back, or dead. */
@@ -68,8 +72,10 @@ final class DrainedServers {
     } else if (!isOverdue || !isWithin(remembered(), allOthersFailedNanos)) {
       return others;
     }
+    boolean wasOverdue = isOverdue || isWithin(remembered(), overdueNanos);
+    overdueNanos = wasOverdue ? term.nanos() : overdueNanos;
     boolean sparesNone =
-        isOverdue || others.stream().allMatch(it -> slowOpens.isFull(it.incarnation()));
+        wasOverdue || others.stream().allMatch(it -> slowOpens.isFull(it.incarnation()));
     List<ServerState> added =
         drained.stream().filter(it -> sparesNone || isStillDraining(view, it)).toList();
     return added.stream().allMatch(it -> slowOpens.hasGivenUpOn(it.incarnation()))

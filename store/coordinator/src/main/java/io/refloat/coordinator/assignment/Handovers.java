@@ -6,20 +6,20 @@ import io.refloat.coordinator.core.Term;
 import io.refloat.coordinator.state.Assignment.Phase;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.ServerState;
-import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.ShardState;
 import io.refloat.coordinator.state.TableState;
 import io.refloat.coordinator.state.TargetState;
+import io.refloat.environment.Feature;
 import io.refloat.protocol.Limits;
+import io.refloat.protocol.control.Close;
 import io.refloat.protocol.control.HostingGrpc;
 import io.refloat.protocol.control.PrepareRequest;
-import java.util.HashMap;
-import java.util.Map;
 
 /**
  * The shards that a move, split or merge is about to close and reopen. Such a shard may hand over
  * its last few edits instead of flushing them, and its next server reads ahead meanwhile. A new
- * coordinator knows of none. Any other shard that an operation will reopen may hand over too.
+ * coordinator knows of none. Any other shard that an operation will reopen may hand over too. Edits
+ * that are too many for the state go into a closing checkpoint.
  */
 final class Handovers {
   /**
@@ -34,19 +34,21 @@ final class Handovers {
   private static final long MORE_FOR_MOVES = 4 << 20;
 
   private final Term term;
-  private final Map<ShardId, Effect.ExpectHandover> expected = new HashMap<>();
+  private final ShardTasks tasks;
 
-  Handovers(Term term) {
+  Handovers(Term term, ShardTasks tasks) {
+    this.tasks = tasks;
     this.term = term;
   }
 
   void expect(Effect.ExpectHandover handover) {
-    handover.shards().forEach(it -> expected.put(it, handover));
+    handover.shards().forEach(it -> tasks.of(it).handover = handover);
   }
 
   /** Takes note of a shard that has changed. */
   void follow(ClusterState state, ShardState shard) {
-    Effect.ExpectHandover handover = expected.get(shard.id());
+    ShardTasks.Task task = tasks.peek(shard.id());
+    Effect.ExpectHandover handover = task.handover;
     if (handover == null) {
       return;
     }
@@ -54,29 +56,38 @@ final class Handovers {
       state
           .servers()
           .find(handover.next())
-          .filter(_ -> isAllowed(state, shard))
+          .filter(_ -> isPaused(state, shard))
           .ifPresent(it -> readAhead(it, shard));
     } else if (!shard.goal().equals(new TargetState.Flush(handover.operation()))
         && !shard.goal().equals(new TargetState.Flushed(handover.operation()))) {
-      forget(shard.id());
+      task.handover = null;
     }
   }
 
-  void forget(ShardId shard) {
-    expected.remove(shard);
+  /** Says what may take the place of a last flush, if the shard is told to close. */
+  Close closeOf(ClusterState state, ShardState shard) {
+    return isPaused(state, shard)
+        ? Close.newBuilder()
+            .setMayHandOver(hasRoom(state, shard))
+            .setMayCheckpoint(state.allows(Feature.CLOSING_CHECKPOINTS))
+            .build()
+        : Close.getDefaultInstance();
   }
 
-  boolean isAllowed(ClusterState state, ShardState shard) {
+  private static boolean isPaused(ClusterState state, ShardState shard) {
+    return shard.goal() instanceof TargetState.Closed
+        && state.table(shard.table()).stage() == TableState.Stage.SERVING;
+  }
+
+  private boolean hasRoom(ClusterState state, ShardState shard) {
     TableState table = state.table(shard.table());
 
     long forTable = (long) table.shards().size() * Limits.MAX_HANDOVER_BYTES;
     long more =
-        expected.containsKey(shard.id())
+        tasks.peek(shard.id()).handover != null
             ? MORE_FOR_LARGE_TABLES + MORE_FOR_MOVES
             : Math.min(forTable, MORE_FOR_LARGE_TABLES);
-    return shard.goal() instanceof TargetState.Closed
-        && table.stage() == TableState.Stage.SERVING
-        && state.handoverBytes() < MOST_BYTES_KEPT + more;
+    return state.handoverBytes() < MOST_BYTES_KEPT + more;
   }
 
   private void readAhead(ServerState next, ShardState shard) {

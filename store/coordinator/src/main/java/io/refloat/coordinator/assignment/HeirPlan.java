@@ -1,6 +1,6 @@
 package io.refloat.coordinator.assignment;
 
-import io.refloat.coordinator.core.StateWire;
+import io.refloat.coordinator.assignment.CommandRequests.Files;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.IncarnationId;
 import io.refloat.coordinator.state.ServerState;
@@ -8,11 +8,11 @@ import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.ShardState;
 import io.refloat.coordinator.state.TableId;
 import io.refloat.protocol.control.ShardCommand;
-import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import io.refloat.protocol.wave.Answer;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 
 /**
  * What is to become of one server's shards if it is dead. It is only advice until a record follows
@@ -28,7 +28,8 @@ record HeirPlan(
    * One heir's shards, each with its reference to the dead log.
    *
    * @param draft the name under which their opens are sent ahead
-   * @param isKept whether the heir has said that it has those
+   * @param isPacked whether the heir can find their files without locators
+   * @param receipt the heir's answer to the draft
    */
   record Part(
       ServerState owner,
@@ -36,25 +37,19 @@ record HeirPlan(
       List<ShardId> ids,
       List<ShardState> shards,
       long draft,
-      AtomicBoolean isKept) {
-    Set<TableId> tables() {
-      var tables = new LinkedHashSet<TableId>();
-      shards.forEach(it -> tables.add(it.table()));
-      return tables;
+      boolean isPacked,
+      CompletableFuture<Answer> receipt) {
+    /** Returns whether the heir has the draft. If not, none is sent any more. */
+    boolean endDraft() {
+      receipt.complete(Answer.getDefaultInstance());
+      return receipt.state() == Future.State.SUCCESS
+          && receipt.resultNow().getPrepare().getKeepsDraft();
     }
 
     /** With no epochs. */
     List<ShardCommand> opens() {
-      var opens = new ArrayList<ShardCommand>(shards.size());
-      for (ShardState shard : shards) {
-
-        opens.add(
-            ShardCommand.newBuilder()
-                .setShardId(shard.id().value())
-                .setOpen(StateWire.open(shard))
-                .build());
-      }
-      return opens;
+      Files files = isPacked ? Files.PACKED : Files.LOCATED;
+      return shards.stream().map(it -> CommandRequests.open(it, files).build()).toList();
     }
   }
 }

@@ -66,7 +66,10 @@ record OpenSharing(Term term, PendingCommands pending, SlowOpenPolicy slowOpens)
     if (surplus <= share / 2 || quickest.isEmpty()) {
       return List.of();
     }
-    long limit = quickest.getAsLong() + term.timeouts().openGrace().toNanos();
+    long least = quickest.getAsLong();
+    // One that has waited for another takes twice as long. Slow storage spreads them by more than
+    // the grace.
+    long limit = least + Math.max(least, term.timeouts().openGrace().toNanos());
     Collection<PendingCommand> opens = pending.opensOn(server);
     return opens.stream()
         .skip(Math.max(opens.size() - surplus, OPENS_UNDER_WAY))

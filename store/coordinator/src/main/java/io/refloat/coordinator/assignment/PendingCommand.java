@@ -53,6 +53,7 @@ final class PendingCommand {
   private static final int MOST_BYTES_OF_OPEN = 16 << 20;
 
   final Need need;
+  final ShardTasks.Task task;
   final long bytesToReplay;
 
   /** Roughly the size of its command. */
@@ -79,8 +80,10 @@ final class PendingCommand {
   int calls;
   int failures;
 
-  PendingCommand(Need need, ShardState shard, long handedOverBytes, long nowNanos) {
+  PendingCommand(
+      Need need, ShardTasks.Task task, ShardState shard, long handedOverBytes, long nowNanos) {
     this.need = need;
+    this.task = task;
     this.bytesToReplay = shard.contents().bytesToReplay();
     this.bytes = need.kind() == Kind.OPEN ? bytesOfOpen(shard) + handedOverBytes : 0;
     this.givenNanos = nowNanos;

@@ -24,19 +24,20 @@ final class PendingCommands {
   private static final int FULL_BATCH_BYTES = 8 << 20;
 
   private final ReportedLoads loads;
-  private final Map<ShardId, PendingCommand> current = new HashMap<>();
+  private final ShardTasks tasks;
   private final Map<IncarnationId, TreeMap<Long, PendingCommand>> epochsOpening = new HashMap<>();
   private final Map<IncarnationId, Long> quickestOpens = new HashMap<>();
   private final List<PendingCommand> due = new ArrayList<>();
 
-  PendingCommands(ReportedLoads loads) {
+  PendingCommands(ShardTasks tasks, ReportedLoads loads) {
+    this.tasks = tasks;
     this.loads = loads;
   }
 
   /** Makes the shard's order the one that its state calls for. */
   void follow(ShardState shard, long handedOverBytes, long nowNanos) {
     Optional<Need> need = Need.of(shard);
-    PendingCommand old = current.get(shard.id());
+    PendingCommand old = tasks.peek(shard.id()).order;
     if (old != null && need.isPresent() && old.need.equals(need.get())) {
       return;
     }
@@ -47,8 +48,9 @@ final class PendingCommands {
     if (need.isEmpty()) {
       return;
     }
-    var order = new PendingCommand(need.get(), shard, handedOverBytes, nowNanos);
-    current.put(shard.id(), order);
+    var order =
+        new PendingCommand(need.get(), tasks.of(shard.id()), shard, handedOverBytes, nowNanos);
+    order.task.order = order;
     due.add(order);
     if (order.need.kind() == Kind.OPEN) {
       epochsOpening
@@ -59,7 +61,9 @@ final class PendingCommands {
   }
 
   void withdraw(ShardId shard) {
-    PendingCommand order = current.remove(shard);
+    ShardTasks.Task task = tasks.peek(shard);
+    PendingCommand order = task.order;
+    task.order = null;
     if (order != null && order.need.kind() == Kind.OPEN) {
       IncarnationId server = order.need.server();
       TreeMap<Long, PendingCommand> epochs = requireNonNull(epochsOpening.get(server));
@@ -73,7 +77,7 @@ final class PendingCommands {
   }
 
   boolean isCurrent(PendingCommand order) {
-    return order.equals(current.get(order.need.shard()));
+    return order.equals(order.task.order);
   }
 
   void sendAgain(List<PendingCommand> orders) {
@@ -85,7 +89,7 @@ final class PendingCommands {
   List<PendingCommand> takeOpens(List<ShardId> shards, long firstEpoch) {
     var opens = new ArrayList<PendingCommand>(shards.size());
     for (ShardId shard : shards) {
-      PendingCommand open = current.get(shard);
+      PendingCommand open = tasks.peek(shard).order;
       if (open == null
           || !open.isNewOpen()
           || open.need.epoch().value() != firstEpoch + opens.size()) {

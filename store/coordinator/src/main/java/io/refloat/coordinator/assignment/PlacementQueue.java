@@ -190,7 +190,10 @@ final class PlacementQueue {
         servers.stream().map(ServerState::incarnation).collect(Collectors.toSet());
     OperatorSettings directives = transaction.state().directives();
     Predicate<ServerState> isSetAside =
-        it -> quarantine.isHost(it.incarnation()) || directives.isDrained(it.name());
+        it ->
+            quarantine.isHost(it.incarnation())
+                || directives.isDrained(it.name())
+                || gate.isShunned(it);
     List<ServerState> live =
         transaction.state().servers().latest().stream()
             .filter(server -> server.stage() == ServerState.Stage.LIVE)
@@ -213,7 +216,7 @@ final class PlacementQueue {
       ClusterState state, List<ShardState> shards, List<ServerState> servers) {
     return shards.isEmpty()
         ? Map.of()
-        : new ShardPlacement(state, loads, servers)
+        : new ShardPlacement(state, loads, servers, gate::isPresent)
             .place(shards, it -> slowOpens.wasTakenAway(it.id()));
   }
 

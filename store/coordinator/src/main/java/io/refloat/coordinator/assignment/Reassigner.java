@@ -4,12 +4,15 @@ import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.core.Term;
 import io.refloat.coordinator.detection.FailureDetector;
 import io.refloat.coordinator.placement.PlacementGate;
+import io.refloat.coordinator.placement.ReportedLoads;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.FencedWalState;
 import io.refloat.coordinator.state.IncarnationId;
 import io.refloat.coordinator.state.LoggedState;
+import io.refloat.coordinator.state.RecoveryState;
 import io.refloat.coordinator.state.ServerState;
+import io.refloat.coordinator.state.ShardId;
 import io.refloat.procedure.Transaction;
 import io.refloat.storage.FencedLog.Span;
 import io.refloat.storage.StoragePath;
@@ -23,16 +26,20 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
- * Gives a fenced server's shards to the heirs that were planned for them, at a cost that does not
- * grow with the shards. It writes the same changes as placing them in turn would, but {@linkplain
+ * Bequeaths a fenced server's log to its orphans, and gives those to the heirs that were planned
+ * for them, at a cost that does not grow with the shards. It may write {@linkplain
  * io.refloat.procedure.Engine#postAhead ahead of the state}. The heirs get their commands as soon
  * as that record is durable, and open the shards while the core applies it.
+ *
+ * <p>A plan is only a placement that was worked out early. An orphan for which none holds is left
+ * closed, and so the {@link PlacementQueue} places it, by the same rules.
  */
 public final class Reassigner {
   /** With a longer tail it is replay that sets the blackout, and a plan has not weighed that. */
   private static final long LONGEST_TAIL_BYTES = 16 << 20;
 
   private final Term term;
+  private final ReportedLoads loads;
   private final HeirPlanner planner;
   private final WalSplitPlanner tails;
   private final PlacementGate gate;
@@ -44,12 +51,14 @@ public final class Reassigner {
   Reassigner(
       Term term,
       HeirPlanner planner,
+      ReportedLoads loads,
       WalSplitPlanner tails,
       PlacementGate gate,
       CommandDispatcher commands,
       FailureDetector detector,
       BiPredicate<ClusterState, IncarnationId> isFit) {
     this.term = term;
+    this.loads = loads;
     this.planner = planner;
     this.tails = tails;
     this.gate = gate;
@@ -97,11 +106,32 @@ public final class Reassigner {
     }
   }
 
-  /**
-   * For work that was posted ahead, once the log of {@code dead} has been fenced. Does nothing, and
-   * says so, unless there is a plan that still holds.
-   */
-  public boolean reassign(
+  /** For a server that needs its fence recorded, and whose shards the state shows as they are. */
+  public void bequeath(
+      Transaction<ClusterState, ClusterChange, Effect> transaction,
+      IncarnationId dead,
+      List<Span> spans) {
+    ClusterState state = transaction.state();
+    List<ShardId> orphans =
+        state
+            .servers()
+            .recoveryOf(dead)
+            .map(RecoveryState::orphans)
+            .orElseGet(() -> state.shardsOn(dead).stream().sorted().toList());
+    bequeath(transaction, dead, spans, ReportedLoads.sharesOfLog(loads.reportOf(dead), orphans));
+  }
+
+  private static void bequeath(
+      Transaction<ClusterState, ClusterChange, Effect> transaction,
+      IncarnationId dead,
+      List<Span> spans,
+      List<Long> sharesOfLog) {
+    transaction.change(
+        new ClusterChange.LogBequeathed(dead, spans, sharesOfLog, transaction.wallMicros()));
+  }
+
+  /** The same, and follows the plan for its orphans as far as that still holds. */
+  public void reassign(
       Transaction<ClusterState, ClusterChange, Effect> transaction,
       IncarnationId dead,
       List<Span> spans) {
@@ -109,14 +139,11 @@ public final class Reassigner {
     var logged = new LoggedState(state, transaction.unapplied());
     FencedWalState log = state.manifests().tailOf(dead, spans);
     HeirPlan plan = planner.take(dead, logged).orElse(null);
-    if (plan == null
-        || gate.isShut()
-        || !logged.needsFence(dead)
-        || log.tailBytes() > LONGEST_TAIL_BYTES) {
-      return false;
+    if (plan == null || gate.isShut() || log.tailBytes() > LONGEST_TAIL_BYTES) {
+      bequeath(transaction, dead, spans);
+      return;
     }
-    transaction.change(
-        new ClusterChange.LogBequeathed(dead, spans, plan.sharesOfLog(), transaction.wallMicros()));
+    bequeath(transaction, dead, spans, plan.sharesOfLog());
     var byFirstEpoch = new TreeMap<Long, HeirPlan.Part>();
     long epoch = logged.nextEpoch();
     for (HeirPlan.Part part : plan.parts()) {
@@ -131,7 +158,6 @@ public final class Reassigner {
     transaction.send(
         new Effect.Start(
             () -> term.environment().start("command", () -> tell(calls, byFirstEpoch))));
-    return true;
   }
 
   private void tell(Runnable calls, Map<Long, HeirPlan.Part> byFirstEpoch) {
@@ -168,7 +194,17 @@ public final class Reassigner {
             || !gate.candidates(state, term.nanos()).isEmpty();
     // After the loss of most servers, more will probably be back by then.
     if (2 * online >= state.shards().size() && hasHeirs) {
-      planner.plan(transaction, owners, survivors);
+      // A slow one's part of the plan would not be followed, and its shards would be the last back.
+      List<ServerState> quick =
+          survivors.stream().filter(it -> !detector.isSlow(it.incarnation())).toList();
+      planner.plan(
+          transaction,
+          owners,
+          quick.isEmpty() ? survivors : quick,
+          it ->
+              !isLost.test(it)
+                  && logged.isLiving(it.incarnation())
+                  && (gate.isPresent(it) || gate.isShunned(it)));
     }
   }
 }

@@ -37,8 +37,7 @@ final class SlowOpenPolicy {
   private final Timeouts timeouts;
   private final PendingCommands pending;
   private final FailureDetector detector;
-  private final Map<ShardId, Failures> failures = new HashMap<>();
-  private final Map<ShardId, Long> wastedNanos = new HashMap<>();
+  private final ShardTasks tasks;
   private final Set<IncarnationId> full = new HashSet<>();
   private final Set<IncarnationId> gaveUpOn = new HashSet<>();
   private final Map<IncarnationId, Effort> efforts = new HashMap<>();
@@ -47,10 +46,11 @@ final class SlowOpenPolicy {
   private long scoutLeftNanos;
   private boolean scoutWasQuick;
 
-  private record Failures(int count, long sinceNanos) {}
+  /** How many shards some server has failed to open since they last served. */
+  private int failing;
 
   /** A server's longest open of late, ended or not, and all that the server did meanwhile. */
-  private record Effort(long nanos, long bytes, long atNanos) {
+  private record Effort(long nanos, long bytes, long atNanos, boolean hasEnded) {
     /** A slow open is remembered for as long again as it took. */
     boolean reaches(long thenNanos) {
       return atNanos + nanos - thenNanos >= 0;
@@ -61,7 +61,8 @@ final class SlowOpenPolicy {
     }
   }
 
-  SlowOpenPolicy(Term term, PendingCommands pending, FailureDetector detector) {
+  SlowOpenPolicy(Term term, ShardTasks tasks, PendingCommands pending, FailureDetector detector) {
+    this.tasks = tasks;
     this.environment = term.environment();
     this.timeouts = term.timeouts();
     this.pending = pending;
@@ -70,14 +71,13 @@ final class SlowOpenPolicy {
 
   /** How many servers in a row have failed to open the shard. */
   int abandonedOpens(ShardId shard) {
-    Failures known = failures.get(shard);
-    return known == null ? 0 : known.count();
+    return tasks.peek(shard).failedOpens;
   }
 
   /** The time since the first of those was given it. */
   Duration failingFor(ShardId shard) {
-    Failures known = failures.get(shard);
-    return known == null ? Duration.ZERO : environment.since(known.sinceNanos());
+    ShardTasks.Task task = tasks.peek(shard);
+    return task.failedOpens == 0 ? Duration.ZERO : environment.since(task.failingSinceNanos);
   }
 
   /** Whether it had no room when a shard was last taken from it. */
@@ -104,26 +104,27 @@ final class SlowOpenPolicy {
 
   /** Whether an open of the shard has been cut short since it last served. */
   boolean wasTakenAway(ShardId shard) {
-    return wastedNanos.containsKey(shard);
+    return tasks.peek(shard).wasTakenAway;
   }
 
   /** Notes that the work on an open is thrown away. */
   void takeAway(PendingCommand open) {
-    wastedNanos.merge(open.need.shard(), environment.nanos() - open.sinceNanos, Long::sum);
+    open.task.wasTakenAway = true;
+    open.task.wastedNanos += environment.nanos() - open.sinceNanos;
   }
 
   /** How much of the time that an open has taken may be held against its server. */
   long nanosCounted(PendingCommand open) {
-    return environment.nanos() - open.sinceNanos - wastedOn(open);
+    return environment.nanos() - open.sinceNanos - open.task.wastedNanos;
   }
 
   /** Takes an open away as its server's failure. */
   void abandon(PendingCommand open) {
     takeAway(open);
-    failures.merge(
-        open.need.shard(),
-        new Failures(1, open.givenNanos),
-        (old, _) -> new Failures(old.count() + 1, old.sinceNanos()));
+    if (open.task.failedOpens++ == 0) {
+      open.task.failingSinceNanos = open.givenNanos;
+      failing++;
+    }
     gaveUpOn.add(open.need.server());
     if (open.foundServerFull) {
       full.add(open.need.server());
@@ -137,19 +138,22 @@ final class SlowOpenPolicy {
   }
 
   void forget(ShardId shard) {
-    failures.remove(shard);
-    wastedNanos.remove(shard);
+    ShardTasks.Task task = tasks.peek(shard);
+    failing -= task.failedOpens > 0 ? 1 : 0;
+    task.failedOpens = 0;
+    task.wasTakenAway = false;
+    task.wastedNanos = 0;
     if (shard.equals(scout)) {
       scout = null;
       scoutWasQuick = environment.since(scoutLeftNanos).compareTo(timeouts.openGrace()) < 0;
     }
-    if (failures.isEmpty()) {
+    if (failing == 0) {
       gaveUpOn.clear();
       full.clear();
     }
     if (pending.serversOpening() == 0) {
       scoutWasQuick = false;
-      if (failures.isEmpty()) {
+      if (failing == 0) {
         efforts.clear();
       }
     }
@@ -159,7 +163,7 @@ final class SlowOpenPolicy {
    * Notes an answer to an order. {@code progress} is the whole server's, since an open that waits
    * for its turn stands still through no fault of its own.
    */
-  void heard(PendingCommand order, long progress) {
+  void heard(PendingCommand order, long progress, boolean isDone) {
     if (order.need.kind() != PendingCommand.Kind.OPEN) {
       return;
     }
@@ -167,7 +171,7 @@ final class SlowOpenPolicy {
     order.advanceTo(progress, now);
     efforts.merge(
         order.need.server(),
-        new Effort(now - order.sinceNanos, order.bytesDone(), now),
+        new Effort(now - order.sinceNanos, order.bytesDone(), now, isDone),
         (old, latest) -> old.nanos() > latest.nanos() && old.reaches(now) ? old : latest);
   }
 
@@ -208,13 +212,9 @@ final class SlowOpenPolicy {
     return true;
   }
 
-  private long wastedOn(PendingCommand open) {
-    return wastedNanos.getOrDefault(open.need.shard(), 0L);
-  }
-
   private boolean isOverdue(PendingCommand open) {
     long taken = nanosCounted(open);
-    long still = environment.nanos() - open.advancedNanos - wastedOn(open);
+    long still = environment.nanos() - open.advancedNanos - open.task.wastedNanos;
     long grace = (long) (timeouts.openGrace().toNanos() * detector.slowdown());
     var stragglers = new StragglerRule(Duration.ofNanos(grace));
     return still > timeouts.open().toNanos()
@@ -225,8 +225,9 @@ final class SlowOpenPolicy {
 
   /**
    * The time that the median server has spent on opening, or would need for as much work as this
-   * one has done. Storage may be slow for all, so an idle server counts as the quickest of the
-   * others. If none has been seen, it counts as needing what this one did to get as far as it has.
+   * one has done. Storage may be slow for all, so a server that is idle or has only just begun
+   * counts as the quickest that has ended an open. If none has, it counts as needing at least what
+   * this one did to get as far as it has.
    */
   private long usualNanos(PendingCommand open) {
     List<Effort> peers =
@@ -236,13 +237,18 @@ final class SlowOpenPolicy {
             .filter(effort -> effort.reaches(open.sinceNanos))
             .toList();
     int idle = Math.max(detector.liveServers() - 1 - peers.size(), 0);
+    long leastSoFar = peers.stream().mapToLong(Effort::nanos).min().orElse(0);
     long quickest =
-        peers.stream().mapToLong(Effort::nanos).min().orElse(open.advancedNanos - open.sinceNanos);
+        peers.stream()
+            .filter(Effort::hasEnded)
+            .mapToLong(Effort::nanos)
+            .min()
+            .orElse(Math.max(leastSoFar, open.advancedNanos - open.sinceNanos));
     long spent =
         StragglerRule.median(
             LongStream.concat(
                 LongStream.generate(() -> quickest).limit(idle),
-                peers.stream().mapToLong(Effort::nanos)));
+                peers.stream().mapToLong(effort -> Math.max(effort.nanos(), quickest))));
     long speed = StragglerRule.median(peers.stream().mapToLong(Effort::bytesPerSecond));
     double needed = open.bytesDone() * 1e9 / Math.max(speed, LEAST_USUAL_BYTES_PER_SECOND);
     return Math.max(spent, (long) needed);

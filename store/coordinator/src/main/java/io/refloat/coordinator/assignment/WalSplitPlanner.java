@@ -1,5 +1,6 @@
 package io.refloat.coordinator.assignment;
 
+import com.google.common.collect.Iterables;
 import io.refloat.coordinator.core.StateWire;
 import io.refloat.coordinator.detection.FailureDetector;
 import io.refloat.coordinator.state.ClusterState;
@@ -33,6 +34,10 @@ public final class WalSplitPlanner {
   private final FailureDetector detector;
   private final long shortTailBytes;
 
+  // The servers as they last were, by name and scattered. A rack's logs ask 80 times in a blackout.
+  private List<ServerState> byName = List.of();
+  private List<ServerState> scattered = List.of();
+
   public WalSplitPlanner(FailureDetector detector, long shortTailBytes) {
     this.detector = detector;
     this.shortTailBytes = shortTailBytes;
@@ -62,7 +67,7 @@ public final class WalSplitPlanner {
   }
 
   private List<ServerState> splittersOf(ClusterState state, FencedWalState log) {
-    Collection<ServerState> all = state.servers().latest();
+    List<ServerState> all = scatter(state.servers().latest());
     // A log may outlast the record of its server, whose rack is then of no account.
     String rack = state.servers().find(log.server()).map(ServerState::rack).orElse("");
     String name = state.servers().find(log.server()).map(ServerState::name).orElse("");
@@ -81,11 +86,18 @@ public final class WalSplitPlanner {
     return IntStream.range(first, first + count).mapToObj(i -> firstFit(ring, i)).toList();
   }
 
+  private List<ServerState> scatter(Collection<ServerState> latest) {
+    if (!Iterables.elementsEqual(latest, byName)) {
+      byName = List.copyOf(latest);
+      scattered = latest.stream().sorted(SCATTERED).toList();
+    }
+    return scattered;
+  }
+
   /** With the dead too, so that one more death changes nobody else's place. */
-  private List<ServerState> ringOutside(String rack, Collection<ServerState> all) {
+  private List<ServerState> ringOutside(String rack, List<ServerState> all) {
     List<ServerState> others = all.stream().filter(server -> !server.rack().equals(rack)).toList();
-    return (others.stream().anyMatch(this::isFit) ? others : all)
-        .stream().sorted(SCATTERED).toList();
+    return others.stream().anyMatch(this::isFit) ? others : all;
   }
 
   /** The next takes the place of one that is lost, so that all others keep their stretches. */
@@ -98,6 +110,8 @@ public final class WalSplitPlanner {
   }
 
   private boolean isFit(ServerState server) {
-    return !server.isDead() && !detector.isSuspect(server.incarnation());
+    return !server.isDead()
+        && !detector.isSuspect(server.incarnation())
+        && !detector.isSlow(server.incarnation());
   }
 }

@@ -39,8 +39,15 @@ final class CopyDispatcher {
   private static final int BATCH_FILES = 256;
   private static final int BATCH_SECONDS = 5;
 
+  /** Sharing a file by its digest takes about as long as copying so much. */
+  private static final long PROOF_BYTES = 1 << 20;
+
+  /** Waiting for the pace must not keep the running batches from being asked for again. */
+  private static final Duration LONGEST_ROUND = Duration.ofSeconds(1);
+
   private final Network network;
   private final Environment environment;
+  private final RequestPace pace;
   private final CopyFilesRequest template;
   private final Deque<BackupFile> waiting = new ArrayDeque<>();
   private final Map<Address, Batch> running = new LinkedHashMap<>();
@@ -62,7 +69,12 @@ final class CopyDispatcher {
   }
 
   CopyDispatcher(
-      Network network, Environment environment, CopyFilesRequest template, List<BackupFile> files) {
+      Network network,
+      Environment environment,
+      RequestPace pace,
+      CopyFilesRequest template,
+      List<BackupFile> files) {
+    this.pace = pace;
     this.network = network;
     this.environment = environment;
     this.template = template;
@@ -97,7 +109,11 @@ final class CopyDispatcher {
     running.replaceAll((server, it) -> it.isUnanswered() ? ask(server, it.files(), it.due()) : it);
     resting.values().removeIf(Deadline::hasPassed);
     var failedLeast = Comparator.comparingInt((Address it) -> failures.getOrDefault(it, 0));
+    var round = Deadline.after(environment, LONGEST_ROUND);
     for (Address server : servers.stream().sorted(failedLeast).toList()) {
+      if (round.hasPassed()) {
+        return;
+      }
       if (!waiting.isEmpty() && !running.containsKey(server) && !resting.containsKey(server)) {
         running.put(server, start(server, bytesLeft / servers.size()));
       }
@@ -108,11 +124,17 @@ final class CopyDispatcher {
     long wanted = Math.min(template.getBytesPerSecond() * BATCH_SECONDS, fairShare);
     var files = new ArrayList<BackupFile>();
     long bytes = 0;
+    long toMove = 0;
     do {
       files.add(waiting.remove());
       bytes += files.getLast().getBytes();
-    } while (!waiting.isEmpty() && bytes < wanted && files.size() < BATCH_FILES);
+      toMove += files.getLast().getDigest().isEmpty() ? files.getLast().getBytes() : PROOF_BYTES;
+    } while (!waiting.isEmpty()
+        && toMove < wanted
+        && bytes < fairShare
+        && files.size() < BATCH_FILES);
 
+    pace.admit(files);
     Duration timeout =
         RetryAllowance.WHOLE.dividedBy(2).plusSeconds(2 * bytes / template.getBytesPerSecond());
     return ask(server, files, Deadline.after(environment, timeout));

@@ -20,8 +20,9 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * A backup's manifest, with its files given paths in this cluster. It comes from outside, and the
- * core must never be handed a change that it cannot apply, so all of it is judged here first.
+ * A backup's manifest or one of its pages, with its files given paths in this cluster. It comes
+ * from outside, and the core must never be handed a change that it cannot apply, so all of it is
+ * judged here first.
  */
 record RestoredManifest(SnapshotHead head, List<StoredSnapshotPart> parts, List<BackupFile> files) {
   /**
@@ -30,20 +31,40 @@ record RestoredManifest(SnapshotHead head, List<StoredSnapshotPart> parts, List<
    */
   private static final long HIGHEST_EPOCH = Long.MAX_VALUE / 2;
 
-  /** Throws a {@link BackupException} if no table can be made of it. */
+  /** For one with no pages. Throws a {@link BackupException} if no table can be made of it. */
   static RestoredManifest of(
       BackupManifest manifest, String snapshot, AssignmentEpoch folder, long wallMicros) {
-    long latest = manifest.getLatestEpoch();
-    require(latest >= 0 && latest <= HIGHEST_EPOCH + wallMicros, "its epoch is out of range");
-    var byOldPath = new LinkedHashMap<String, BackupFile>();
-    for (BackupFile file : manifest.getFilesList()) {
-      String path = StorageLayout.sortedFile(folder.value(), byOldPath.size());
-      byOldPath.putIfAbsent(file.getPath(), file.toBuilder().setPath(path).build());
+    return new Reader(manifest, snapshot, folder, wallMicros).next(manifest, true);
+  }
+
+  /** Takes a manifest's pages in order. A file that two of them name becomes two files. */
+  static final class Reader {
+    private final SnapshotHead head;
+    private final long latest;
+    private final AssignmentEpoch folder;
+    private RowKey reached = RowKey.UNBOUNDED;
+    private long filesBefore;
+
+    Reader(BackupManifest manifest, String snapshot, AssignmentEpoch folder, long wallMicros) {
+      this.folder = folder;
+      latest = manifest.getLatestEpoch();
+      require(latest >= 0 && latest <= HIGHEST_EPOCH + wallMicros, "its epoch is out of range");
+      head = headOf(manifest, snapshot);
     }
-    List<StoredSnapshotPart> parts =
-        manifest.getPartsList().stream().map(it -> moved(it, byOldPath)).toList();
-    requireWholeTable(parts, latest);
-    return new RestoredManifest(headOf(manifest, snapshot), parts, List.copyOf(byOldPath.values()));
+
+    RestoredManifest next(BackupManifest page, boolean isLast) {
+      var byOldPath = new LinkedHashMap<String, BackupFile>();
+      for (BackupFile file : page.getFilesList()) {
+        String path = StorageLayout.sortedFile(folder.value(), filesBefore + byOldPath.size());
+        byOldPath.putIfAbsent(file.getPath(), file.toBuilder().setPath(path).clearDigest().build());
+      }
+      filesBefore += byOldPath.size();
+      List<StoredSnapshotPart> parts =
+          page.getPartsList().stream().map(it -> moved(it, byOldPath)).toList();
+      reached = endOf(parts, reached, latest);
+      require(!parts.isEmpty() && reached.isUnbounded() == isLast, "it lacks some shards");
+      return new RestoredManifest(head, parts, List.copyOf(byOldPath.values()));
+    }
   }
 
   private static SnapshotHead headOf(BackupManifest manifest, String snapshot) {
@@ -92,8 +113,9 @@ record RestoredManifest(SnapshotHead head, List<StoredSnapshotPart> parts, List<
     return moved.build();
   }
 
-  private static void requireWholeTable(List<StoredSnapshotPart> parts, long latestEpoch) {
-    RowKey reached = RowKey.UNBOUNDED;
+  /** Of parts that must follow each other from {@code start} on. */
+  private static RowKey endOf(List<StoredSnapshotPart> parts, RowKey start, long latestEpoch) {
+    RowKey reached = start;
     boolean ended = false;
     for (StoredSnapshotPart stored : parts) {
       require(stored.getUnflushedCount() == 0, "it refers to a log");
@@ -111,7 +133,7 @@ record RestoredManifest(SnapshotHead head, List<StoredSnapshotPart> parts, List<
       reached = range.end();
       ended = reached.isUnbounded();
     }
-    require(ended, "it lacks some shards");
+    return reached;
   }
 
   private static void require(boolean sound, String otherwise) {

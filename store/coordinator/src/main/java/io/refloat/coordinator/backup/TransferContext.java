@@ -17,6 +17,7 @@ import io.refloat.protocol.backup.CopyFilesRequest;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
@@ -24,7 +25,13 @@ import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 
 /** One transfer's way to the core and to the servers. Its methods block. */
-record TransferContext(Term term, long operation, TransferOrder order) {
+record TransferContext(Term term, long operation, TransferOrder order, RequestPace pace) {
+  /**
+   * A transfer has about so many files in memory, at a kilobyte each, and copies them all before it
+   * reads further pages. For 600 servers and a heap of 4 GB that is a hundred each.
+   */
+  static final long FILES_AT_ONCE = Runtime.getRuntime().maxMemory() >> 16;
+
   private static final long FIRST_POLL_MILLIS = 5;
   private static final long LONGEST_POLL_MILLIS = 100;
 
@@ -61,8 +68,13 @@ record TransferContext(Term term, long operation, TransferOrder order) {
     return new BackupId(order.backup(), transfer.attempt());
   }
 
-  /** Has the servers copy some files, and returns them as they now are, in the same order. */
-  List<BackupFile> copy(BackupId id, List<BackupFile> files) throws InterruptedException {
+  /**
+   * Has the servers copy some files, and returns them by path as they now are.
+   *
+   * @param bytesBefore how many of the transfer's {@code allBytes} come before these files
+   */
+  Map<String, BackupFile> copy(BackupId id, List<BackupFile> files, long bytesBefore, long allBytes)
+      throws InterruptedException {
     var template =
         CopyFilesRequest.newBuilder()
             .setWhere(order.where().text())
@@ -70,16 +82,16 @@ record TransferContext(Term term, long operation, TransferOrder order) {
             .setId(id.attempt())
             .setRestore(order.restore())
             .setBytesPerSecond(order.bytesPerSecond());
-    var copies = new CopyDispatcher(term.network(), term.environment(), template.build(), files);
-    long total = Math.max(copies.bytesLeft(), 1);
+    var copies =
+        new CopyDispatcher(term.network(), term.environment(), pace, template.build(), files);
+    long bytesAfter = bytesBefore + copies.bytesLeft();
     for (long poll = FIRST_POLL_MILLIS; !copies.isDone(); poll++) {
-      int percent = (int) ((total - copies.bytesLeft()) * 99 / total);
+      int percent =
+          Math.clamp((bytesAfter - copies.bytesLeft()) * 99 / Math.max(allBytes, 1), 0, 99);
       copies.advance(reportAndListServers(percent));
       term.environment().sleep(Duration.ofMillis(Math.min(poll, LONGEST_POLL_MILLIS)));
     }
-    return files.stream()
-        .map(it -> Objects.requireNonNull(copies.copied().get(it.getPath())))
-        .toList();
+    return copies.copied();
   }
 
   private Set<Address> reportAndListServers(int percent) throws InterruptedException {

@@ -6,10 +6,13 @@ import io.refloat.backup.BackupRepository;
 import io.refloat.coordinator.backup.TransferContext.RolledBackException;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.core.Term;
+import io.refloat.coordinator.core.TransferOrder;
 import io.refloat.coordinator.gc.UnreferencedFileScan;
+import io.refloat.coordinator.snapshots.ManifestNumber;
 import io.refloat.coordinator.state.Transfer;
 import io.refloat.procedure.NotActiveException;
 import io.refloat.procedure.ProcedureId;
+import io.refloat.storage.StorageException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -25,10 +28,11 @@ import org.slf4j.LoggerFactory;
 public final class TransferRunner {
   private static final Logger log = LoggerFactory.getLogger(TransferRunner.class);
 
-  /** Each keeps all servers busy, and holds its list of files in this process. */
+  /** Each keeps all servers busy, and holds part of its list of files in this process. */
   private static final int AT_ONCE = 4;
 
   private final Term term;
+  private final int pageBytes;
   private final RoomClaims claims = new RoomClaims();
   private final Set<Long> known = new HashSet<>();
 
@@ -42,14 +46,15 @@ public final class TransferRunner {
     }
   }
 
-  public TransferRunner(Term term) {
+  public TransferRunner(Term term, int pageBytes) {
+    this.pageBytes = pageBytes;
     this.term = term;
   }
 
   /** Does nothing if that transfer is running or waiting already. */
   public synchronized void start(Effect.RunTransfer effect) {
     if (known.add(effect.operation())) {
-      var context = new TransferContext(term, effect.operation(), effect.order());
+      var context = contextOf(effect.operation(), effect.order());
       List<TransferContext> queue =
           queues.computeIfAbsent(new Route(context), _ -> new ArrayList<>());
       queue.add(context);
@@ -62,11 +67,27 @@ public final class TransferRunner {
   public void discard(Effect.DiscardTransfer effect) {
     Transfer transfer = effect.transfer();
     if (effect.order().restore()) {
-      term.engine().post(it -> new UnreferencedFileScan(term).sweep(it, transfer.epoch()));
+      term.engine()
+          .post(
+              it ->
+                  new UnreferencedFileScan(term, () -> ManifestNumber.NONE, _ -> false)
+                      .sweep(it, transfer.epoch()));
     } else {
-      var context = new TransferContext(term, transfer.operation(), effect.order());
+      var context = contextOf(transfer.operation(), effect.order());
       term.environment().start("discard", new BackupDiscard(context, transfer)::run);
     }
+  }
+
+  /** Those that use one place at once share its pace. */
+  private synchronized TransferContext contextOf(long operation, TransferOrder order) {
+    RequestPace pace =
+        queues.values().stream()
+            .flatMap(List::stream)
+            .filter(it -> it.order().where().equals(order.where()))
+            .findAny()
+            .map(TransferContext::pace)
+            .orElseGet(() -> new RequestPace(order.where(), term.environment()));
+    return new TransferContext(term, operation, order, pace);
   }
 
   private synchronized void ended(TransferContext context) {
@@ -124,16 +145,15 @@ public final class TransferRunner {
         if (context.order().restore()) {
           new SnapshotImport(context, repository, claims).run();
         } else {
-          new SnapshotExport(context, repository).run();
+          new SnapshotExport(context, repository, pageBytes).run();
         }
         return "";
       } catch (IOException | RuntimeException e) {
         // This throws again if the operation or the term is over.
         Transfer.Stage stage = context.onCore((_, now) -> now.stage());
         log.warn("Operation {} cannot use {}", context.operation(), context.order().where(), e);
-        if (!BackupException.mayPass(e)
-            || stage == Transfer.Stage.NEW
-            || retries.isSpentByFailure(false)) {
+        boolean isOfNewPlace = stage == Transfer.Stage.NEW && !(e instanceof StorageException);
+        if (!BackupException.mayPass(e) || isOfNewPlace || retries.isSpentByFailure(false)) {
           return BackupException.describe(e);
         }
         term.environment().sleep(CopyDispatcher.REST);

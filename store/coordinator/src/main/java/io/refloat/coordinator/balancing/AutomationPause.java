@@ -1,6 +1,7 @@
 package io.refloat.coordinator.balancing;
 
 import io.refloat.coordinator.core.Term;
+import java.time.Duration;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -10,6 +11,7 @@ import java.util.function.BooleanSupplier;
 final class AutomationPause {
   private final Term term;
   private final BooleanSupplier clusterIsBehind;
+  private final long settlingNanos;
 
   /** When the present backlog began. One that comes and goes counts as the same. */
   private long behindSinceNanos;
@@ -17,10 +19,13 @@ final class AutomationPause {
   private long lastBehindNanos;
   private long orphans;
   private long orphansSinceNanos;
+  private long settledNanos;
   private boolean wasPaused;
   private volatile String reason = "";
 
-  AutomationPause(Term term, BooleanSupplier clusterIsBehind) {
+  AutomationPause(Term term, Duration settling, BooleanSupplier clusterIsBehind) {
+    settlingNanos = settling.toNanos();
+    settledNanos = term.nanos();
     this.term = term;
     this.clusterIsBehind = clusterIsBehind;
     behindSinceNanos = term.nanos();
@@ -52,9 +57,23 @@ final class AutomationPause {
     }
     if (orphans > 0 && term.nanos() - orphansSinceNanos < longestWait) {
       behindSinceNanos = term.nanos();
+      unsettle();
       return pause("a recovery");
     }
     return behind && term.nanos() - behindSinceNanos < longestWait && pause("a backlog");
+  }
+
+  /** Says that shards are being recovered, which may be over by the next update. */
+  void unsettle() {
+    settledNanos = term.nanos() + settlingNanos;
+  }
+
+  /**
+   * Whether a recovery is so recent that heirs still work off the requests that had waited. They
+   * look slow and their shards hot, and a move would add to the wait.
+   */
+  boolean isSettling() {
+    return term.nanos() - settledNanos < 0;
   }
 
   /** Returns whether the whole round was calm. */

@@ -4,6 +4,8 @@ import com.google.common.collect.Sets;
 import io.refloat.coordinator.core.CallResult;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.core.Term;
+import io.refloat.coordinator.detection.DeathCause;
+import io.refloat.coordinator.detection.FailureDetector;
 import io.refloat.coordinator.placement.ReportedLoads;
 import io.refloat.coordinator.state.Automation;
 import io.refloat.coordinator.state.ClusterChange;
@@ -12,6 +14,7 @@ import io.refloat.coordinator.state.Drain;
 import io.refloat.coordinator.state.IncarnationId;
 import io.refloat.coordinator.state.ServerState;
 import io.refloat.coordinator.state.TargetState;
+import io.refloat.environment.Feature;
 import io.refloat.environment.Metrics;
 import io.refloat.procedure.ProcedureStatus;
 import io.refloat.procedure.Transaction;
@@ -22,7 +25,7 @@ import io.refloat.protocol.control.HostingGrpc;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -36,10 +39,13 @@ public final class Balancer {
   private final BalancerSettings settings;
   private final ReportedLoads loads;
   private final ServerEligibility fitness;
+  private final FailureDetector detector;
   private final AutomationPause pause;
   private final ServerCooldown probation = new ServerCooldown();
   private final RecentMoves recentMoves = new RecentMoves();
   private final ProposalQueue queue;
+  private final SlowServers slow;
+  private final HotShards hot;
   private final Drainer drainer;
   private final Metrics.Timer planningTime;
 
@@ -50,6 +56,7 @@ public final class Balancer {
 
   private long roundNanos;
   private long drainedNanos;
+  private long relievedNanos;
   private long notRecoveringNanos;
 
   private List<Drain> drains = List.of();
@@ -67,18 +74,22 @@ public final class Balancer {
       BalancerSettings settings,
       ReportedLoads loads,
       ServerEligibility fitness,
-      BooleanSupplier clusterIsBehind) {
-    pause = new AutomationPause(term, clusterIsBehind);
+      FailureDetector detector) {
+    pause = new AutomationPause(term, settings.round(), detector::isClusterBehind);
+    slow = new SlowServers(term, detector, pause::isSettling);
     this.term = term;
     this.settings = settings;
     this.loads = loads;
     this.fitness = fitness;
+    this.detector = detector;
     queue = new ProposalQueue(term, fitness, probation);
-    drainer = new Drainer(loads, fitness, probation, queue);
+    drainer = new Drainer(loads, fitness, probation, queue, slow);
+    hot = new HotShards(term, settings, loads, queue);
     history = new LoadHistory(settings);
     splits = new SplitPlanner(settings.splitBytes());
     roundNanos = term.nanos();
     drainedNanos = roundNanos;
+    relievedNanos = roundNanos;
     notRecoveringNanos = roundNanos;
     planningTime =
         term.environment()
@@ -102,6 +113,11 @@ public final class Balancer {
     }
   }
 
+  /** Goes on from the coordinator before, which had {@code shunned} those servers. */
+  public void begin(ClusterState state, Set<IncarnationId> shunned) {
+    slow.inherit(state, shunned);
+  }
+
   /** Called often, on the core's thread. */
   public void tick(Transaction<ClusterState, ClusterChange, Effect> transaction) {
     ClusterState state = transaction.state();
@@ -112,7 +128,7 @@ public final class Balancer {
         Sets.complementOf(
             Sets.union(settings.switchedOff(), state.directives().switchedOff()), Automation.class);
     for (Automation automation : Automation.values()) {
-      if (isHeldBack || !enabled.contains(automation)) {
+      if (isHeldBack || pause.isSettling() || !enabled.contains(automation)) {
         queue.dropWaiting(ProposalReason.of(automation));
       }
     }
@@ -123,8 +139,10 @@ public final class Balancer {
     if (!recovering) {
       notRecoveringNanos = term.nanos();
     }
+    watchForTrouble(state, !isHeldBack);
     if (!recovering || isRecoveryOverdue()) {
       drain(transaction);
+      relieveSlowServers(state);
       queue.submitDue(transaction);
     }
   }
@@ -134,14 +152,40 @@ public final class Balancer {
     return term.nanos() - notRecoveringNanos >= term.timeouts().lastResort().toNanos() * 2;
   }
 
-  /**
-   * Notes each move, whoever asked for it. Called before the shard has been given to its target.
-   */
+  /** Notes deaths, returns and anybody's moves, before any shard is given away for them. */
   public void changed(ClusterState state, ClusterChange change) {
     if (change instanceof ClusterChange.ShardWanted(var id, TargetState.OpenOn(var target))
         && state.findShard(id).filter(shard -> !shard.server().equals(target)).isPresent()) {
       recentMoves.moved(id, target, !queue.isWorkingOn(id));
+    } else if (change instanceof ClusterChange.ServerDied died) {
+      if (state
+          .servers()
+          .recoveryOf(died.server())
+          .filter(it -> !it.orphans().isEmpty())
+          .isPresent()) {
+        pause.unsettle();
+      }
+      if (state.allows(Feature.EXAMINATIONS) && DeathCause.maySaySaturated(died.cause())) {
+        state
+            .servers()
+            .find(died.server())
+            .filter(it -> !isLostWithItsRack(state, it))
+            .ifPresent(slow::evicted);
+      }
+    } else if (change instanceof ClusterChange.ServerReady(var server)) {
+      slow.joined(state, server);
     }
+  }
+
+  /** Several machines do not saturate together, so that is a loss of power or of a switch. */
+  private boolean isLostWithItsRack(ClusterState state, ServerState server) {
+    List<ServerState> onOtherMachines =
+        state.servers().latest().stream()
+            .filter(it -> it.rack().equals(server.rack()))
+            .filter(it -> !it.address().host().equals(server.address().host()))
+            .toList();
+    return !onOtherMachines.isEmpty()
+        && onOtherMachines.stream().noneMatch(it -> detector.isPresent(it.incarnation()));
   }
 
   public void ended(ProcedureStatus outcome) {
@@ -190,16 +234,47 @@ public final class Balancer {
     }
   }
 
+  /** What cannot wait for a round. */
+  private void watchForTrouble(ClusterState state, boolean isCalm) {
+    boolean mayMove = enabled.contains(Automation.BALANCE);
+    if (state.allows(Feature.EXAMINATIONS)) {
+      slow.tick(state, isCalm, mayMove);
+    }
+    if (mayMove
+        && enabled.contains(Automation.SPLIT)
+        && isCalm
+        && !pause.isSettling()
+        && !term.storage().space().isFull()) {
+      hot.tick(state, () -> serversToFill(state, it -> !probation.hasJustFailed(it)));
+    } else {
+      hot.stop();
+    }
+  }
+
+  private List<ServerState> serversToFill(ClusterState state, Predicate<ServerState> isTrusted) {
+    return state.servers().latest().stream()
+        .filter(isTrusted)
+        .filter(it -> fitness.isFit(state, it.incarnation()) && slow.mayBeFilled(it))
+        .toList();
+  }
+
+  private void relieveSlowServers(ClusterState state) {
+    if (slow.toEmpty().isEmpty() || pause.isSettling() || !enabled.contains(Automation.BALANCE)) {
+      queue.dropWaiting(ProposalReason.SLOW_SERVER);
+    } else if (queue.pending(ProposalReason.SLOW_SERVER) == 0
+        && term.environment().since(relievedNanos).compareTo(term.timeouts().heartbeat()) >= 0) {
+      relievedNanos = term.nanos();
+      drainer.relieveSlowServers(state);
+    }
+  }
+
   /** After a recovery a whole round must pass, in which heirs flush and report their new load. */
   private void beginRound(ClusterState state) {
     probation.nextRound(state.servers().latest());
     recentMoves.nextRound();
     leastShare = leastShareIn(state);
     boolean isCalm = pause.endRound();
-    List<ServerState> servers =
-        state.servers().latest().stream()
-            .filter(it -> probation.isOver(it) && fitness.isFit(state, it.incarnation()))
-            .toList();
+    List<ServerState> servers = serversToFill(state, probation::isOver);
     if (!isCalm || planning || enabled.isEmpty() || servers.isEmpty()) {
       return;
     }

@@ -34,11 +34,6 @@ import java.util.Set;
  * other tables.
  */
 final class ProposalQueue {
-  private static final int MOST_PER_SERVER = 2;
-
-  /** An operator waits for a drain. */
-  private static final int MOST_PER_DRAINED_SERVER = 4;
-
   /** So under one request in a hundred meets a shard that is paused for the cluster's own ends. */
   private static final int SHARDS_PER_OPERATION = 200;
 
@@ -130,7 +125,7 @@ final class ProposalQueue {
       Transaction<ClusterState, ClusterChange, Effect> transaction, Deque<Proposal> lane) {
     ClusterState state = transaction.state();
     Proposal next = lane.remove();
-    int most = next.purpose() == ProposalReason.DRAIN ? MOST_PER_DRAINED_SERVER : MOST_PER_SERVER;
+    int most = next.purpose().mostPerServer();
     if (next.servers().stream().anyMatch(server -> busy.count(server) >= most)) {
       lane.add(next);
     } else if (isPossible(transaction, next)) {
@@ -147,9 +142,7 @@ final class ProposalQueue {
   private boolean isPossible(View<ClusterState> view, Proposal proposal) {
     ClusterState state = view.state();
     List<IncarnationId> needed =
-        proposal.purpose() == ProposalReason.DRAIN
-            ? List.of(proposal.target())
-            : proposal.servers();
+        proposal.purpose().empties() ? List.of(proposal.target()) : proposal.servers();
     return proposal.isCurrent(state)
         && proposal.shards().stream().noneMatch(shard -> isWorkingOn(shard.id()))
         && needed.stream().allMatch(server -> fitness.isFit(state, server))
@@ -158,7 +151,7 @@ final class ProposalQueue {
 
   private boolean hasRoom(View<ClusterState> view, ProposalReason purpose) {
     int most = Math.max(view.state().shards().size() / SHARDS_PER_OPERATION, 1);
-    return (purpose == ProposalReason.DRAIN || submitted.size() < most)
+    return (purpose.isUrgent() || submitted.size() < most)
         && view.running() + view.queued() < MOST_LIVE_PROCEDURES;
   }
 

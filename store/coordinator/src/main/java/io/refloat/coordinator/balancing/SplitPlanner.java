@@ -51,9 +51,20 @@ final class SplitPlanner {
     return bytes;
   }
 
+  static boolean hasRoom(int shards, int servers) {
+    return shards < (long) MOST_SHARDS_PER_SERVER * servers;
+  }
+
+  /** Whether a server's advice is a key at which the shard can be split. */
+  static boolean isInside(RowKey key, ShardState shard) {
+    return key.compareTo(shard.range().start()) > 0
+        && key.bytes().length <= Limits.MAX_ROW_KEY_BYTES
+        && (shard.range().end().isUnbounded() || key.compareTo(shard.range().end()) < 0);
+  }
+
   /** The hot shards first, and then the largest. */
   List<Question> plan(ClusterSample sample, LoadHistory history) {
-    if (sample.shards().size() >= (long) MOST_SHARDS_PER_SERVER * sample.servers().size()) {
+    if (!hasRoom(sample.shards().size(), sample.servers().size())) {
       return List.of();
     }
     var questions = new ArrayList<Question>();
@@ -86,11 +97,7 @@ final class SplitPlanner {
   Optional<Proposal> answered(Question question, ChooseSplitKeyReply reply) {
     ShardState shard = question.shard();
     RowKey key = StateWire.key(reply.getKey());
-    boolean isInside =
-        key.compareTo(shard.range().start()) > 0
-            && key.bytes().length <= Limits.MAX_ROW_KEY_BYTES
-            && (shard.range().end().isUnbounded() || key.compareTo(shard.range().end()) < 0);
-    if (isInside && (question.byLoad() || reply.getBytes() > splitBytes)) {
+    if (isInside(key, shard) && (question.byLoad() || reply.getBytes() > splitBytes)) {
       return Optional.of(
           new Proposal(
               ProposalReason.SPLIT,

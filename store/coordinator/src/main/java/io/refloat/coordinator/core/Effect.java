@@ -10,6 +10,7 @@ import io.refloat.procedure.ProcedureId;
 import io.refloat.storage.LossConsent;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** Something to do in the world, once all that led to it is durable. */
 public sealed interface Effect {
@@ -49,7 +50,17 @@ public sealed interface Effect {
    */
   sealed interface Verify extends Effect {
     ProcedureId operation();
+
+    static String reasonToRollBack(String lost) {
+      return "it needs " + lost + ", which is lost: see 'refloat lost list'";
+    }
   }
+
+  /** Brings a wanted snapshot's parts into memory, and then wakes the operation's id. */
+  record LoadSnapshot(ProcedureId operation, String snapshot) implements Effect {}
+
+  /** Marks as damaged the snapshots whose manifests name these files, and answers the operation. */
+  record MarkSnapshots(ProcedureId operation, Set<String> givenUp) implements Effect {}
 
   record VerifySnapshot(ProcedureId operation, String snapshot) implements Verify {}
 

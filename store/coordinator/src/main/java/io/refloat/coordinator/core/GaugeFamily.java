@@ -12,9 +12,9 @@ public final class GaugeFamily implements Metrics.Gauge {
   private final String name;
   private final String help;
   private final Map<List<String>, Metrics.Gauge> series = new HashMap<>();
-  private volatile Map<List<String>, Long> values = Map.of();
+  private volatile Map<List<String>, ? extends Number> values = Map.of();
 
-  GaugeFamily(Metrics metrics, String name, String help) {
+  public GaugeFamily(Metrics metrics, String name, String help) {
     this.metrics = metrics;
     this.name = name;
     this.help = help;
@@ -24,7 +24,7 @@ public final class GaugeFamily implements Metrics.Gauge {
    * Exports just these, by their labels. The caller must bound their number, and not change the
    * map.
    */
-  public void set(Map<List<String>, Long> present) {
+  public void set(Map<List<String>, ? extends Number> present) {
     for (List<String> labels : values.keySet()) {
       if (!present.containsKey(labels)) {
         Objects.requireNonNull(series.remove(labels)).remove();
@@ -43,7 +43,7 @@ public final class GaugeFamily implements Metrics.Gauge {
     return metrics.gauge(
         name,
         help,
-        () -> values.getOrDefault(labels, 0L).doubleValue(),
+        () -> Objects.<Number>requireNonNullElse(values.get(labels), 0).doubleValue(),
         labels.toArray(String[]::new));
   }
 }

@@ -17,11 +17,13 @@ import io.refloat.coordinator.state.TableDescriptor;
 import io.refloat.coordinator.state.TableId;
 import io.refloat.coordinator.state.TableSettings;
 import io.refloat.coordinator.state.UnflushedWalRef;
+import io.refloat.protocol.PackedOpens;
 import io.refloat.protocol.TimeWire;
 import io.refloat.protocol.bulkload.LoadStamp;
 import io.refloat.protocol.control.Bequest;
 import io.refloat.protocol.control.ManifestPlace;
 import io.refloat.protocol.control.Open;
+import io.refloat.protocol.control.PackedOpen;
 import io.refloat.protocol.control.SortedFile;
 import io.refloat.protocol.table.FamilySchema;
 import io.refloat.protocol.table.FormerLimits;
@@ -29,6 +31,7 @@ import io.refloat.protocol.table.TableSchema;
 import io.refloat.storage.FencedLog.Span;
 import io.refloat.storage.Locator;
 import java.util.List;
+import java.util.Optional;
 
 /** Turns the state's values into the protocol's messages, and back. */
 public final class StateWire {
@@ -230,6 +233,34 @@ public final class StateWire {
         .bequests()
         .forEach(bequest -> open.addBequests(bequest(bequest, shard.range())));
     return open.build();
+  }
+
+  /** The same in few bytes and with no locators, if it is a usual orphan. */
+  public static Optional<PackedOpen> packedOpen(ShardState shard) {
+    List<UnflushedWalRef> bequests = shard.contents().bequests();
+    if (bequests.size() != 1
+        || bequests.getFirst().cleared()
+        || !bequests.getFirst().range().equals(shard.range())) {
+      return Optional.empty();
+    }
+    UnflushedWalRef bequest = bequests.getFirst();
+    var open =
+        PackedOpen.newBuilder()
+            .setTableId(shard.table().value())
+            .setRange(range(shard.range()))
+            .setDeadIncarnation(bequest.server().value())
+            .setEpoch(bequest.epoch().value())
+            .setFlushedThrough(bequest.flushedThrough())
+            .setFilesLostThroughEpoch(shard.contents().filesLostThrough().value());
+    for (SortedFileRef file : shard.contents().files()) {
+      if (file.standing() != SortedFileRef.Standing.LIVE
+          || file.loadEpoch() != 0
+          || !file.range().equals(shard.range())
+          || !PackedOpens.addFile(open, file.path(), file.bytes())) {
+        return Optional.empty();
+      }
+    }
+    return Optional.of(open.build());
   }
 
   /** Just enough to read the file. */

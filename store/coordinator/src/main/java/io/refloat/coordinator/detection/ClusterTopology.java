@@ -1,6 +1,8 @@
 package io.refloat.coordinator.detection;
 
 import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.IncarnationId;
+import io.refloat.environment.SilentNodes;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.admin.LocateReply;
@@ -8,9 +10,13 @@ import io.refloat.protocol.admin.NodePlace;
 import io.refloat.protocol.inspection.CoordinatorStatus;
 import io.refloat.storage.SharedStorage;
 import io.refloat.storage.StoragePath;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -22,6 +28,7 @@ public final class ClusterTopology {
   private final Supplier<List<CoordinatorStatus>> heard;
   private volatile List<WatchedNode> servers = List.of();
   private volatile List<NodePlace> serverPlaces = List.of();
+  private volatile Set<IncarnationId> shunned = Set.of();
   private volatile Supplier<List<WatchedNode>> coordinators = List::of;
 
   /** It is given the coordinators that this process has {@code heard} from. */
@@ -49,6 +56,20 @@ public final class ClusterTopology {
     List<WatchedNode> listed = decode(fromActive.getCoordinatorsList());
     coordinators = () -> listed;
     setServers(fromActive.getServersList());
+    shunned =
+        fromActive.getServersList().stream()
+            .filter(NodePlace::getShunned)
+            .map(it -> new IncarnationId(it.getIncarnation()))
+            .collect(Collectors.toSet());
+  }
+
+  void setShunned(Set<IncarnationId> servers) {
+    shunned = servers;
+  }
+
+  /** The servers that the active coordinator keeps from being heirs, or the last one did. */
+  public Set<IncarnationId> shunned() {
+    return shunned;
   }
 
   private void setServers(List<NodePlace> places) {
@@ -57,7 +78,11 @@ public final class ClusterTopology {
   }
 
   public LocateReply describeIn(LocateReply.Builder toStandby) {
-    return toStandby.addAllServers(serverPlaces).addAllCoordinators(encode(coordinators())).build();
+    for (NodePlace server : serverPlaces) {
+      boolean isShunned = shunned.contains(new IncarnationId(server.getIncarnation()));
+      toStandby.addServers(isShunned ? server.toBuilder().setShunned(true).build() : server);
+    }
+    return toStandby.addAllCoordinators(encode(coordinators())).build();
   }
 
   public List<WatchedNode> coordinators() {
@@ -75,6 +100,26 @@ public final class ClusterTopology {
 
   List<WatchedNode> servers() {
     return servers;
+  }
+
+  /** The servers that are not suspected, by rack. All coordinators have the same order. */
+  public SortedMap<String, List<Address>> racksWithout(SilentNodes silent) {
+    var racks = new TreeMap<String, List<Address>>();
+    for (WatchedNode server : servers) {
+      if (!silent.suspected().contains(server.address().toString())) {
+        racks.computeIfAbsent(server.rack(), _ -> new ArrayList<>()).add(server.address());
+      }
+    }
+    return racks;
+  }
+
+  /** The same for one rack. */
+  public List<Address> serversIn(String rack, SilentNodes silent) {
+    return servers.stream()
+        .filter(it -> it.rack().equals(rack))
+        .map(WatchedNode::address)
+        .filter(it -> !silent.suspected().contains(it.toString()))
+        .toList();
   }
 
   /** The write-ahead logs of the servers at those addresses. */

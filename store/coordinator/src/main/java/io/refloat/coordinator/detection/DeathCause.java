@@ -1,6 +1,7 @@
 package io.refloat.coordinator.detection;
 
 import java.util.Locale;
+import java.util.stream.Stream;
 
 /**
  * Why a server is declared dead. The first four are proofs, and count at once. The others could
@@ -42,6 +43,12 @@ public enum DeathCause {
   /** Whether nothing keeps a server with this trouble from joining again, and showing it anew. */
   boolean outlastsJoining() {
     return this == STARVED || this == LOSES_LARGE_PACKETS;
+  }
+
+  /** Whether a cause, as it is recorded, is one that a saturated machine would show. */
+  public static boolean maySaySaturated(String text) {
+    return Stream.of(SILENT, LOG_STALLED, NO_HEARTBEATS, CANNOT_CLOSE, STARVED)
+        .anyMatch(it -> it.text.equals(text));
   }
 
   String label() {

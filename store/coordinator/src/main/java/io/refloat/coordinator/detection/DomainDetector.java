@@ -7,6 +7,7 @@ import io.refloat.protocol.TimeWire;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -49,6 +50,9 @@ final class DomainDetector {
   /** For each round, so that a harmless silence counts half after ten seconds. */
   private static final double NOISE_KEPT = Math.pow(0.5, 1.0 / (5 * LONGEST_STALL));
 
+  /** Machines of so many racks do not fail together, but a slow observer misses them together. */
+  private static final int RACKS_BEYOND_CHANCE = 3;
+
   /** A minute, as shipped. */
   private static final int SUSPICION_REMEMBERED = 30 * LONGEST_STALL;
 
@@ -58,6 +62,9 @@ final class DomainDetector {
     void suspected(DomainSilence silence);
 
     void lost(DomainSilence silence);
+
+    /** Another node has heard it, so it gets no quick verdict. */
+    void dismissed(DomainSilence silence);
 
     void ended(DomainSilence silence);
   }
@@ -71,6 +78,11 @@ final class DomainDetector {
   private int blindRounds;
   private int absentTurn;
   private long blameFrom;
+
+  /** Until this round it may have missed echoes, and keeps a suspicion quiet until seconded. */
+  private long trustedFrom;
+
+  private boolean isSilenceScattered;
 
   /** Among hundreds of machines one has always just stalled, which says nothing about racks. */
   private double rackNoise;
@@ -117,6 +129,10 @@ final class DomainDetector {
     rackNoise *= NOISE_KEPT;
     machineNoise *= NOISE_KEPT;
     boolean counts = hearsMostRacks() && round >= blameFrom;
+    boolean isSilenceEverywhere = surveyMachines();
+    if (isSilenceEverywhere || blindRounds > 0) {
+      trustedFrom = round + ROUNDS_TO_GIVE_UP;
+    }
     var targets = new ArrayList<ProbedNode>();
     for (FailureDomain rack : racks.values()) {
       judge(rack, counts);
@@ -124,7 +140,7 @@ final class DomainDetector {
         if (rack.silence == null) {
           machine.longestStall = Math.max(stallOf(machine), stallOf(rack));
           machine.stalledAt = Math.max(machine.stalledAt, rack.stalledAt);
-          judge(machine, counts);
+          judge(machine, counts && !isSilenceEverywhere);
         } else if (machine.silence != null && !machine.silence.isSuspected()) {
           machine.silence = null; // it is the rack's
         }
@@ -140,11 +156,24 @@ final class DomainDetector {
     return targets;
   }
 
-  /** Another node, or a call, has found the domain silent or not. One answer outweighs the rest. */
-  void observed(DomainSilence silence, boolean answers) {
-    silence.isSeconded |= !answers;
+  /** Another node has found the domain silent or not, when it was put that question. */
+  void observed(DomainSilence silence, int question, boolean answers) {
+    if (silence.inquiry.isOutOfDate(question)) {
+      return;
+    }
     if (answers) {
+      heardOtherwise(silence);
+    } else {
+      silence.inquiry.seconded(question);
+    }
+  }
+
+  /** The domain has answered another node, or a call. */
+  void heardOtherwise(DomainSilence silence) {
+    boolean isPutOff = silence.inquiry.dispute() && silence.stage == Stage.SUSPECTED;
+    if (!isPutOff && silence.stage != Stage.DISMISSED) {
       silence.stage = Stage.DISMISSED;
+      findings.dismissed(silence);
     }
   }
 
@@ -152,9 +181,9 @@ final class DomainDetector {
     if (suspicions.isEmpty()) {
       return SilentNodes.NONE;
     }
-    List<DomainSilence> lost = suspicions.stream().filter(it -> it.stage == Stage.LOST).toList();
-    return new SilentNodes(
-        addressesOf(suspicions), addressesOf(lost), racksOf(suspicions), racksOf(lost));
+    List<DomainSilence> shown = suspicions.stream().filter(it -> it.isShown).toList();
+    List<DomainSilence> lost = shown.stream().filter(it -> it.stage == Stage.LOST).toList();
+    return new SilentNodes(addressesOf(shown), addressesOf(lost), racksOf(shown), racksOf(lost));
   }
 
   /** A file node that answers from each rack that does. */
@@ -180,6 +209,22 @@ final class DomainDetector {
     blindRounds = 2 * heard > present ? 0 : Math.min(blindRounds + 1, LONGEST_STALL);
     excuse(blindRounds);
     return blindRounds == 0;
+  }
+
+  /** Returns whether so many machines are silent that the fault must be the network's, or ours. */
+  private boolean surveyMachines() {
+    LongSummaryStatistics byRack =
+        racks.values().stream()
+            .filter(rack -> rack.silence == null)
+            .mapToLong(rack -> rack.machines.stream().filter(this::hasJustFallenSilent).count())
+            .filter(it -> it > 0)
+            .summaryStatistics();
+    isSilenceScattered = byRack.getCount() >= RACKS_BEYOND_CHANCE;
+    return isSilenceScattered && byRack.getSum() > racks.size();
+  }
+
+  private boolean hasJustFallenSilent(FailureDomain machine) {
+    return machine.silence != null && !isOld(machine.silence) && !machine.any(ProbedNode::isHeard);
   }
 
   /** Says that the observer has seen nothing for so many rounds' time, as when it was paused. */
@@ -208,17 +253,30 @@ final class DomainDetector {
 
   private void advance(DomainSilence silence) {
     silence.rounds++;
-    double noise = silence.domain.isRack() ? rackNoise : machineNoise;
+    double ofMachines = isSilenceScattered ? ROUNDS_TO_GIVE_UP : machineNoise;
+    double noise = silence.domain.isRack() ? rackNoise : ofMachines;
     double stretch = Math.max(1, TIMES_THE_NOISE * noise / ROUNDS_TO_GIVE_UP);
-    if (silence.stage == Stage.BRIEF && silence.rounds >= (int) (ROUNDS_TO_SUSPECT * stretch)) {
+    int usual = Math.max((int) (ROUNDS_TO_GIVE_UP * stretch), ownLimitOf(silence.domain));
+    // A recovery needs no longer a head start for a longer limit, and machines stall in crowds.
+    int untilSuspected =
+        silence.domain.isRack()
+            ? (int) (ROUNDS_TO_SUSPECT * stretch)
+            : usual - Inquiry.ROUNDS_FOR_ANSWERS;
+    Inquiry inquiry = silence.inquiry;
+    if (silence.stage == Stage.BRIEF && silence.rounds >= untilSuspected) {
       silence.stage = Stage.SUSPECTED;
+      silence.isShown = round >= trustedFrom;
       suspicions.add(silence);
+      inquiry.begin(silence.rounds);
+      findings.suspected(silence);
+    } else if (silence.stage == Stage.SUSPECTED && inquiry.asksAgainIn(silence.rounds)) {
       findings.suspected(silence);
     }
+    silence.isShown |= inquiry.isSeconded();
     // One that has raised a false alarm must outlast that, however often it flaps.
-    int usual = Math.max((int) (ROUNDS_TO_GIVE_UP * stretch), ownLimitOf(silence.domain));
-    int limit = usual + stallOf(silence.domain);
-    if (silence.stage == Stage.SUSPECTED && silence.isSeconded && silence.rounds >= limit) {
+    if (silence.stage == Stage.SUSPECTED
+        && inquiry.allowsVerdictIn(silence.rounds)
+        && silence.rounds >= usual + stallOf(silence.domain)) {
       silence.stage = Stage.LOST;
       silence.hadVerdict = true;
       findings.lost(silence);

@@ -66,6 +66,22 @@ final class DomainMetrics {
         millisOf(silence));
   }
 
+  void asked(DomainSilence silence) {
+    if (silence.inquiry.unanswered() == 1) {
+      log.info(
+          "The {} has been silent for {} ms, and observers are asked again",
+          silence.domain,
+          millisOf(silence));
+    }
+  }
+
+  void dismissed(DomainSilence silence) {
+    log.info(
+        "The {} has been silent for {} ms, but others hear it, so it gets no quick verdict",
+        silence.domain,
+        millisOf(silence));
+  }
+
   void ended(DomainSilence silence) {
     String rack = silence.domain.rack;
     // In its first round only a few of the nodes were probed.

@@ -40,8 +40,10 @@ final class DomainSilence {
   /** Those in which most racks answered. */
   int rounds;
 
-  /** Whether a node elsewhere has found it silent too. */
-  boolean isSeconded;
+  final Inquiry inquiry = new Inquiry();
+
+  /** Whether the suspicion is passed on, which seals its servers' logs. */
+  boolean isShown;
 
   boolean hadVerdict;
 
@@ -49,8 +51,13 @@ final class DomainSilence {
     this.domain = domain;
     beganAt = round;
     nodes = domain.members.stream().filter(ProbedNode::wasEverHeard).map(it -> it.node).toList();
-    isSudden = fellWithin(domain, TOGETHER);
     isNearlySudden = fellWithin(domain, NEARLY_TOGETHER);
+    // A cut may reach a rack's machines one by one, and the last need have no file node.
+    isSudden =
+        fellWithin(domain, TOGETHER)
+            || (isNearlySudden
+                && domain.machines.stream()
+                    .anyMatch(it -> it.silence != null && it.silence.isSuspected()));
     stage = isSudden ? Stage.BRIEF : Stage.DISMISSED;
   }
 

@@ -118,22 +118,37 @@ public final class DomainWatch implements AutoCloseable {
     node.echoed();
   }
 
-  private synchronized void observed(DomainSilence silence, boolean answers) {
-    detector.observed(silence, answers);
+  private synchronized void observed(DomainSilence silence, int question, boolean answers) {
+    detector.observed(silence, question, answers);
+  }
+
+  private synchronized void answeredACall(DomainSilence silence) {
+    detector.heardOtherwise(silence);
   }
 
   private final class Findings implements DomainDetector.Findings {
     @Override
     public void suspected(DomainSilence silence) {
-      List<WatchedNode> observers = detector.observers().toList();
+      List<WatchedNode> observers =
+          SecondOpinions.choose(detector.observers().toList(), silence.inquiry.unanswered());
+      metrics.asked(silence);
+      int question = silence.inquiry.lastQuestion();
       environment.start(
           "ask-observers",
-          () -> opinions.ask(observers, silence.nodes, answers -> observed(silence, answers)));
+          () -> {
+            opinions.ask(observers, silence.nodes, answers -> observed(silence, question, answers));
+            opinions.call(silence.nodes, () -> answeredACall(silence));
+          });
     }
 
     @Override
     public void lost(DomainSilence silence) {
       metrics.lost(silence);
+    }
+
+    @Override
+    public void dismissed(DomainSilence silence) {
+      metrics.dismissed(silence);
     }
 
     @Override

@@ -47,13 +47,13 @@ public final class Evictions {
       IncarnationId server,
       DeathCause cause,
       String evidence) {
-    evict(transaction, server, new FailureDetector.Diagnosis(cause, Duration.ZERO, evidence));
+    evict(transaction, server, new Diagnosis(cause, Duration.ZERO, evidence));
   }
 
   void evict(
       Transaction<ClusterState, ClusterChange, Effect> transaction,
       IncarnationId server,
-      FailureDetector.Diagnosis why) {
+      Diagnosis why) {
     if (!transaction.state().servers().isLiving(server)) {
       return;
     }

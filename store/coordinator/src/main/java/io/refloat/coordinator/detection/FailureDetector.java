@@ -1,28 +1,19 @@
 package io.refloat.coordinator.detection;
 
-import static io.refloat.coordinator.detection.DeathCause.CANNOT_CLOSE;
 import static io.refloat.coordinator.detection.DeathCause.LOG_STALLED;
-import static io.refloat.coordinator.detection.DeathCause.LOSES_LARGE_PACKETS;
-import static io.refloat.coordinator.detection.DeathCause.NOT_JOINED;
 import static io.refloat.coordinator.detection.DeathCause.NO_CATALOG;
-import static io.refloat.coordinator.detection.DeathCause.NO_HEARTBEATS;
 import static io.refloat.coordinator.detection.DeathCause.SILENT;
-import static io.refloat.coordinator.detection.DeathCause.STARVED;
-import static io.refloat.coordinator.detection.EvictionRule.Quorum.COORDINATOR;
 import static io.refloat.coordinator.detection.EvictionRule.Quorum.HALF;
-import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
-import io.refloat.coordinator.detection.EvictionRule.Quorum;
-import io.refloat.coordinator.detection.EvictionRule.Spread;
 import io.refloat.coordinator.state.IncarnationId;
 import io.refloat.coordinator.state.ShardId;
-import io.refloat.environment.StragglerRule;
 import io.refloat.environment.Timeouts;
+import io.refloat.protocol.Address;
 import java.time.Duration;
-import java.util.EnumMap;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,81 +22,38 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
- * Judges servers by a table of {@link EvictionRule}s. It does no I/O, and learns the time from
- * {@link #tick}. Its clock hardly moves while the coordinator is paused, so that is held against
- * nobody.
+ * Keeps what is known of each server's health, for the {@link EvictionRules} and for whoever has
+ * work to give. It does no I/O, and learns the time from {@link #tick}. Its clock hardly moves
+ * while the coordinator is paused, so that is held against nobody.
  */
 public final class FailureDetector {
   /** How often {@link #tick} should be called. */
   public static final Duration TICK = Duration.ofMillis(50);
 
   private static final int MOST_TICKS_AT_ONCE = 4;
-  private static final double MOST_SLOWDOWN = 3;
-  private static final int TICKS_SMOOTHED = 40;
 
   private final Timeouts timeouts;
-  private final List<EvictionRule> fatal;
-
-  /** These keep new shards away from a server, long before they could evict it. */
-  private final List<EvictionRule> warnings;
-
-  /**
-   * Servers that are lost in the same instant were last heard up to a heartbeat apart. One that has
-   * been missing for nearly as long as a dead neighbour goes with it, and its shards do not wait.
-   */
-  private final EvictionRule silentWithItsRack;
-
+  private final EvictionRules rules;
   private final IsolationCheck isolation;
   private final Map<IncarnationId, ServerHealth> servers = new TreeMap<>();
   private final Map<ShardId, IncarnationId> closers = new HashMap<>();
-  private final Map<DeathCause, Spread> spreads = new EnumMap<>(DeathCause.class);
   private Set<IncarnationId> suspected = Set.of();
   private long lastTickNanos;
   private long clock;
-  private long ownUsualDelay;
 
   /** When the term began, or the coordinator last woke from a pause. */
   private long watchingSince;
 
-  private double slowdown = 1;
+  private volatile Map<IncarnationId, Address> slow = Map.of();
 
   /** What a tick has found: who is dead, and whether another coordinator would do better. */
   record Verdict(Map<IncarnationId, Diagnosis> dead, boolean cutOff) {}
-
-  record Diagnosis(DeathCause cause, Duration lasted, String evidence) {}
 
   public FailureDetector(Timeouts timeouts, long nowNanos) {
     this.timeouts = timeouts;
     lastTickNanos = nowNanos;
     isolation = new IsolationCheck(timeouts);
-    Duration silence = timeouts.silence();
-    fatal =
-        List.of(
-            symptom(SILENT, silence, HALF),
-            symptom(LOG_STALLED, timeouts.stall(), HALF),
-            symptom(STARVED, timeouts.stall().plus(silence), HALF),
-            symptom(LOSES_LARGE_PACKETS, timeouts.giveUp(), HALF),
-            // Only a fence can take the place of a confirmed close, which includes a flush.
-            symptom(CANNOT_CLOSE, timeouts.giveUp(), HALF),
-            // No client waits for these two. What the server cannot open is given to another.
-            symptom(NO_HEARTBEATS, timeouts.giveUp(), HALF),
-            symptom(NO_CATALOG, timeouts.giveUp(), HALF),
-            // Shards are offline, so in the end even most servers must be given up.
-            symptom(SILENT, silence.multipliedBy(3), COORDINATOR),
-            symptom(CANNOT_CLOSE, timeouts.lastResort(), COORDINATOR),
-            symptom(NOT_JOINED, timeouts.lastResort(), COORDINATOR));
-    warnings =
-        List.of(
-            symptom(LOG_STALLED, Duration.ZERO, HALF),
-            symptom(STARVED, timeouts.heartbeat(), HALF),
-            symptom(LOSES_LARGE_PACKETS, Duration.ZERO, HALF),
-            symptom(NO_CATALOG, timeouts.late(), COORDINATOR));
-    silentWithItsRack = symptom(SILENT, silence.multipliedBy(4).dividedBy(5), HALF);
-    survey(Duration.ZERO, Duration.ZERO);
-  }
-
-  private EvictionRule symptom(DeathCause cause, Duration limit, Quorum quorum) {
-    return new EvictionRule(cause, limit, quorum, timeouts.longestGrace());
+    rules = new EvictionRules(timeouts, Collections.unmodifiableMap(servers));
   }
 
   /** Expects a first heartbeat from a server that has just joined. */
@@ -127,6 +75,11 @@ public final class FailureDetector {
   public void forget(IncarnationId server) {
     isolation.serverDied();
     servers.remove(server);
+  }
+
+  /** It has answered, though perhaps by way of a relay. */
+  public void heard(IncarnationId server) {
+    update(server, health -> health.heard(clock));
   }
 
   /** It has answered the coordinator's own call. */
@@ -180,13 +133,44 @@ public final class FailureDetector {
    * get work.
    */
   public boolean isResponsive(IncarnationId server) {
+    return isPresent(server) && !isSlow(server) && !isSuspect(server);
+  }
+
+  /** Whether nothing says that it is gone, though it may be slow or ailing. */
+  public boolean isPresent(IncarnationId server) {
     ServerHealth health = servers.get(server);
     return health != null
         && !health.isJoining()
         && health.isHeard(clock)
         && !health.isOutOfReach()
-        && !suspected.contains(server)
-        && !isAiling(health);
+        && !suspected.contains(server);
+  }
+
+  /** Says which servers are to get no work, since they are far slower than their peers. */
+  public void setSlow(Map<IncarnationId, Address> all) {
+    slow = all;
+  }
+
+  public boolean isSlow(IncarnationId server) {
+    return slow.containsKey(server);
+  }
+
+  Set<IncarnationId> slowServers() {
+    return slow.keySet();
+  }
+
+  /** For any thread. */
+  public List<Address> withoutSlow(List<Address> servers) {
+    Collection<Address> shunned = slow.values();
+    return shunned.isEmpty()
+        ? servers
+        : servers.stream().filter(it -> !shunned.contains(it)).toList();
+  }
+
+  /** How long a server has lately said that it waits for its log or a processor, in nanoseconds. */
+  public long usualDelayOf(IncarnationId server) {
+    ServerHealth health = servers.get(server);
+    return health == null ? 0 : health.usualDelay();
   }
 
   /** Whether calls to it fail just now, so that it could not be told of a shard. */
@@ -214,7 +198,7 @@ public final class FailureDetector {
         || health.isJoining()
         || health.isLate(clock)
         || suspected.contains(server)
-        || isAiling(health);
+        || rules.isAiling(health);
   }
 
   /** The live servers whose signs of life are overdue. */
@@ -244,11 +228,11 @@ public final class FailureDetector {
   }
 
   private boolean hasPaused(long nowNanos) {
-    return isLate(Duration.ofNanos(nowNanos - lastTickNanos));
+    return nowNanos - lastTickNanos >= timeouts.late().toNanos();
   }
 
   public int liveServers() {
-    return spreadOf(SILENT).servers();
+    return rules.spreadOf(SILENT).servers();
   }
 
   /**
@@ -258,22 +242,22 @@ public final class FailureDetector {
    * stretches nothing.
    */
   public double slowdown() {
-    return slowdown;
+    return rules.slowdown();
   }
 
   /** Whether most servers are kept waiting, as by the backlog after an outage. */
   public boolean isClusterBehind() {
-    return slowdown >= 2;
+    return slowdown() >= 2;
   }
 
   /** False while any server's failure to do its work is more likely not its own fault. */
   public boolean canBlameServers() {
-    return spreadOf(LOG_STALLED).spares(HALF);
+    return rules.spreadOf(LOG_STALLED).spares(HALF);
   }
 
   /** Whether any server has lost the catalog, so that it matters if the coordinator has it. */
   boolean isCatalogInQuestion() {
-    return spreadOf(NO_CATALOG).affected() > 0;
+    return rules.spreadOf(NO_CATALOG).affected() > 0;
   }
 
   /** Moves the clock on, given how long storage has kept the coordinator itself waiting. */
@@ -283,67 +267,13 @@ public final class FailureDetector {
       watchingSince = clock;
     }
     lastTickNanos = nowNanos;
-    survey(ownLogStalled, ownCatalogUnanswered);
-    long ownWait = Math.min(ownLogStalled.toNanos(), timeouts.late().toNanos());
-    ownUsualDelay += (ownWait - ownUsualDelay) / TICKS_SMOOTHED;
-    slowdown = measureSlowdown();
-    fatal.forEach(this::assess);
-    warnings.forEach(this::assess);
-    assess(silentWithItsRack);
+    rules.assess(ownLogStalled, ownCatalogUnanswered, clock);
     int inTouch = count(it -> it.isInTouch(clock));
     int neverReached = count(it -> it.isOnlyHeard(clock));
     return new Verdict(
-        findDead(),
+        rules.findDead(),
         isolation.isCutOff(
-            inTouch, neverReached, liveServers(), suspectsOwnLink(), slowdown, clock));
-  }
-
-  /**
-   * Its own log is slow, and a server that it used to reach is heard but cannot be called. If that
-   * one's log is about as slow, the fault is more likely in storage.
-   */
-  private boolean suspectsOwnLink() {
-    return ownUsualDelay > timeouts.lag().toNanos()
-        && servers.values().stream()
-            .filter(it -> it.isHeard(clock) && !it.isInTouch(clock) && !it.isOnlyHeard(clock))
-            .anyMatch(it -> 4 * it.usualDelay() < ownUsualDelay);
-  }
-
-  /**
-   * Counts who has each trouble. One that is common excuses those that it could cause, as if the
-   * coordinator had them too: nobody can close a shard while storage or the catalog is away.
-   */
-  private void survey(Duration ownLogStalled, Duration ownCatalogUnanswered) {
-    int live = servers.size() - count(NOT_JOINED);
-    int heard = live - count(SILENT);
-    boolean hearsMost = tally(SILENT, live, heard == 0 && live > 0);
-    boolean mostLog = tally(LOG_STALLED, heard, !hearsMost || isLate(ownLogStalled));
-    boolean mostHeartbeat = tally(NO_HEARTBEATS, heard, !mostLog);
-    boolean mostHaveCatalog = tally(NO_CATALOG, heard, !mostLog || isLate(ownCatalogUnanswered));
-    tally(CANNOT_CLOSE, heard, !mostHeartbeat || !mostHaveCatalog);
-    tally(STARVED, heard, false);
-    tally(LOSES_LARGE_PACKETS, heard, !hearsMost);
-    tally(NOT_JOINED, servers.size(), !mostLog);
-  }
-
-  private double measureSlowdown() {
-    long delay =
-        StragglerRule.median(
-            servers.values().stream()
-                .filter(health -> health.isHeard(clock))
-                .mapToLong(ServerHealth::usualDelay));
-    return Math.clamp(
-        4.0 * Math.max(delay, ownUsualDelay) / timeouts.lag().toNanos(), 1, MOST_SLOWDOWN);
-  }
-
-  /** Returns whether the coordinator and half of the servers are free of it. */
-  private boolean tally(DeathCause cause, int among, boolean affectsCoordinator) {
-    spreads.put(cause, new Spread(count(cause), among, affectsCoordinator));
-    return spreadOf(cause).spares(HALF);
-  }
-
-  private int count(DeathCause cause) {
-    return count(health -> health.shows(cause, clock));
+            inTouch, neverReached, liveServers(), rules.suspectsOwnLink(), slowdown(), clock));
   }
 
   private int count(Predicate<ServerHealth> condition) {
@@ -354,79 +284,9 @@ public final class FailureDetector {
     return count;
   }
 
-  private Map<IncarnationId, Diagnosis> findDead() {
-    var dead = new TreeMap<IncarnationId, Diagnosis>();
-    var silentRacks = new HashSet<String>();
-    servers.forEach(
-        (server, health) -> {
-          for (EvictionRule symptom : fatal) {
-            if (symptom.blames(health, clock)) {
-              dead.putIfAbsent(server, diagnose(health, symptom.cause));
-              if (symptom.cause == SILENT) {
-                silentRacks.add(health.rack);
-              }
-            }
-          }
-        });
-    servers.forEach(
-        (server, health) -> {
-          if (silentRacks.contains(health.rack) && silentWithItsRack.blames(health, clock)) {
-            dead.putIfAbsent(server, diagnose(health, SILENT));
-          }
-        });
-    return dead;
-  }
-
-  /**
-   * Those that have been silent for too long, given that so many others answer. {@link #tick}
-   * cannot tell while those others are still joining, since it does not count them.
-   */
+  /** See {@link EvictionRules#findSilentBeside}. */
   Map<IncarnationId, Diagnosis> findSilentBeside(int answering) {
-    int silent = count(SILENT);
-    var spread = new Spread(silent, silent + answering, answering == 0);
-    var dead = new TreeMap<IncarnationId, Diagnosis>();
-    servers.forEach(
-        (server, health) -> {
-          if (fatal.stream()
-              .anyMatch(it -> it.cause == SILENT && it.blamesAmid(spread, health, clock))) {
-            dead.put(server, diagnose(health, SILENT, spread));
-          }
-        });
-    return dead;
-  }
-
-  private Diagnosis diagnose(ServerHealth health, DeathCause cause) {
-    return diagnose(health, cause, spreadOf(cause));
-  }
-
-  private Diagnosis diagnose(ServerHealth health, DeathCause cause, Spread spread) {
-    Duration lasted = Duration.ofNanos(clock - health.onset(cause));
-    return new Diagnosis(
-        cause,
-        lasted,
-        "for %d ms; %d of %d servers are affected"
-            .formatted(lasted.toMillis(), spread.affected(), spread.servers()));
-  }
-
-  private void assess(EvictionRule symptom) {
-    symptom.assess(spreadOf(symptom.cause), slowdown, clock);
-  }
-
-  private Spread spreadOf(DeathCause cause) {
-    return requireNonNull(spreads.get(cause));
-  }
-
-  private boolean isAiling(ServerHealth health) {
-    for (EvictionRule warning : warnings) {
-      if (warning.blames(health, clock)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private boolean isLate(Duration wait) {
-    return wait.compareTo(timeouts.late()) >= 0;
+    return rules.findSilentBeside(answering);
   }
 
   private boolean isWatched(IncarnationId server) {

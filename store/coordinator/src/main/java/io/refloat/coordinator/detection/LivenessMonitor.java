@@ -8,10 +8,13 @@ import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.IncarnationId;
 import io.refloat.coordinator.state.ServerState;
+import io.refloat.coordinator.waves.WaveSender;
 import io.refloat.environment.SilentNodes;
 import io.refloat.procedure.Transaction;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -25,9 +28,12 @@ public final class LivenessMonitor {
   private final FailureDetector detector;
   private final Evictions evictions;
   private final ClusterTopology topology;
+  private final SilenceReporter reporter;
   private final Consumer<Set<String>> prepareForLoss;
   private Runnable unsubscribe = () -> {};
   private SilentNodes actedOn = SilentNodes.NONE;
+  private final Queue<LivenessProbe> unbegun = new ArrayDeque<>();
+  private int begunThisTick;
   private long probedNanos;
   private long catalogAnsweredNanos;
   private boolean probing;
@@ -41,9 +47,11 @@ public final class LivenessMonitor {
       FailureDetector detector,
       Evictions evictions,
       ClusterTopology topology,
+      WaveSender waves,
       Consumer<Set<String>> prepareForLoss) {
     this.prepareForLoss = prepareForLoss;
     this.topology = topology;
+    this.reporter = new SilenceReporter(term, topology, waves);
     this.term = term;
     this.detector = detector;
     this.evictions = evictions;
@@ -52,7 +60,6 @@ public final class LivenessMonitor {
 
   /** What this process found as a standby holds at once, so no count starts again. */
   public void begin(Transaction<ClusterState, ClusterChange, Effect> transaction) {
-    var reporter = new SilenceReporter(term, topology);
     unsubscribe =
         term.silence()
             .subscribe(
@@ -60,8 +67,10 @@ public final class LivenessMonitor {
                   term.engine().postAhead(this::actOnSilence);
                   reporter.report(silent);
                 });
-    actOnSilence(transaction);
-    if (!actedOn.equals(SilentNodes.NONE)) {
+    if (!term.silence().current().equals(SilentNodes.NONE)) {
+      noteSuspects(transaction.state(), term.silence().current());
+      // So that the fences need not wait until the deaths have been applied.
+      term.engine().postAhead(this::actOnSilence);
       reporter.report(term.silence().current());
     }
   }
@@ -73,17 +82,12 @@ public final class LivenessMonitor {
   /** It goes by the latest news, so a rack that came back while the core was busy is spared. */
   private void actOnSilence(Transaction<ClusterState, ClusterChange, Effect> transaction) {
     SilentNodes silent = term.silence().current();
-    List<ServerState> living =
-        transaction.state().servers().latest().stream().filter(it -> !it.isDead()).toList();
-    List<IncarnationId> suspected = serversAt(silent.suspected(), living);
-    // What ails most servers is left to the slower rules.
-    if (2 * suspected.size() > living.size()) {
-      detector.setSuspected(List.of());
+    List<ServerState> living = noteSuspects(transaction.state(), silent);
+    if (living.isEmpty()) {
       return;
     }
-    detector.setSuspected(suspected);
     var why =
-        new FailureDetector.Diagnosis(
+        new Diagnosis(
             DeathCause.SILENT,
             term.timeouts().probeInterval().multipliedBy(DomainDetector.ROUNDS_TO_GIVE_UP),
             "with every node of its machine or rack");
@@ -91,6 +95,16 @@ public final class LivenessMonitor {
       evictions.evict(transaction, server, why);
     }
     actedOn = silent;
+  }
+
+  /** Returns the living servers, or none if most are suspected: that is left to slower rules. */
+  private List<ServerState> noteSuspects(ClusterState state, SilentNodes silent) {
+    List<ServerState> living =
+        state.servers().latest().stream().filter(it -> !it.isDead()).toList();
+    List<IncarnationId> suspected = serversAt(silent.suspected(), living);
+    boolean ailsMost = 2 * suspected.size() > living.size();
+    detector.setSuspected(ailsMost ? List.of() : suspected);
+    return ailsMost ? List.of() : living;
   }
 
   private static List<IncarnationId> serversAt(Set<String> addresses, List<ServerState> among) {
@@ -105,6 +119,7 @@ public final class LivenessMonitor {
     if (!changed.isEmpty()) {
       changed.forEach(server -> follow(state, server));
       topology.follow(state);
+      beginProbes();
     }
   }
 
@@ -117,8 +132,15 @@ public final class LivenessMonitor {
     if (server.stage() == ServerState.Stage.JOINING) {
       detector.expect(incarnation, server.rack());
     } else if (detector.watch(incarnation, server.rack())) {
-      new LivenessProbe(term, detector, evictions, server, () -> prepareForRefusers(state))
-          .attend();
+      unbegun.add(
+          new LivenessProbe(term, detector, evictions, server, () -> prepareForRefusers(state)));
+    }
+  }
+
+  private void beginProbes() {
+    int most = Greetings.atOnce(topology.servers().size());
+    for (; begunThisTick < most && !unbegun.isEmpty(); begunThisTick++) {
+      unbegun.remove().attend();
     }
   }
 
@@ -132,6 +154,9 @@ public final class LivenessMonitor {
   }
 
   public void tick(Transaction<ClusterState, ClusterChange, Effect> transaction) {
+    beginProbes();
+    begunThisTick = 0;
+    topology.setShunned(detector.slowServers());
     FailureDetector.Verdict verdict =
         detector.tick(term.nanos(), probeOwnLog(transaction), probeOwnCatalog());
     verdict

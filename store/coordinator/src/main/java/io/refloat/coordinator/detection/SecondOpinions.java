@@ -6,6 +6,8 @@ import io.refloat.protocol.Network;
 import io.refloat.protocol.NodeVersions;
 import io.refloat.protocol.probes.Observations;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -22,18 +24,20 @@ record SecondOpinions(Address own, Network network, Timeouts timeouts) {
   private static final int ROUNDS_PER_REHEARSAL = 30 * Timeouts.PROBES_PER_SILENCE;
   private static final int FIRST_REHEARSAL = Timeouts.PROBES_PER_SILENCE / 2;
 
+  /** The few to ask, after so many questions that went without an answer. */
+  static List<WatchedNode> choose(List<WatchedNode> observers, int unanswered) {
+    var turns = new ArrayList<>(observers);
+    Collections.rotate(turns, -OBSERVERS * unanswered);
+    return turns.stream().limit(OBSERVERS).toList();
+  }
+
   /** Tells {@code verdict}, any number of times, whether one of the {@code silent} has answered. */
   void ask(List<WatchedNode> observers, List<WatchedNode> silent, Consumer<Boolean> verdict) {
-    List<Address> targets =
-        silent.stream()
-            .sorted(Comparator.comparing(it -> !it.isFileNode()))
-            .map(WatchedNode::address)
-            .limit(Observations.MOST_ADDRESSES - 1)
-            .toList();
+    List<Address> targets = targetsAmong(silent);
     // An observer that does not hear us either may be deaf.
     List<Address> probed = Stream.concat(targets.stream(), Stream.of(own)).toList();
     Duration wait = timeouts.probeInterval().multipliedBy(3).dividedBy(2);
-    for (WatchedNode observer : observers.stream().limit(OBSERVERS).toList()) {
+    for (WatchedNode observer : observers) {
       Observations.ask(network, observer.address(), probed, wait, timeouts.late())
           .thenAccept(
               answered -> {
@@ -42,10 +46,22 @@ record SecondOpinions(Address own, Network network, Timeouts timeouts) {
                 }
               });
     }
-    for (Address target : targets.stream().limit(CALLED).toList()) {
+  }
+
+  /** Runs {@code onAnswer} for each of a few of the {@code silent} that answers a call. */
+  void call(List<WatchedNode> silent, Runnable onAnswer) {
+    for (Address target : targetsAmong(silent).stream().limit(CALLED).toList()) {
       NodeVersions.ask(network, target, timeouts.late())
-          .thenAccept(answer -> answer.ifPresent(_ -> verdict.accept(true)));
+          .thenAccept(answer -> answer.ifPresent(_ -> onAnswer.run()));
     }
+  }
+
+  private static List<Address> targetsAmong(List<WatchedNode> silent) {
+    return silent.stream()
+        .sorted(Comparator.comparing(it -> !it.isFileNode()))
+        .map(WatchedNode::address)
+        .limit(Observations.MOST_ADDRESSES - 1)
+        .toList();
   }
 
   boolean isRehearsalDue(long round) {
@@ -54,6 +70,9 @@ record SecondOpinions(Address own, Network network, Timeouts timeouts) {
 
   /** A first call of its kind loads classes at both ends, for longer than a verdict can wait. */
   void rehearse(List<WatchedNode> observers) {
-    observers.forEach(it -> ask(List.of(it), List.of(it), _ -> {}));
+    for (WatchedNode observer : observers) {
+      ask(List.of(observer), List.of(observer), _ -> {});
+      call(List.of(observer), () -> {});
+    }
   }
 }

@@ -45,7 +45,7 @@ final class ServerHealth {
     lastHeartbeat = now;
   }
 
-  private void heard(long now) {
+  void heard(long now) {
     lastHeard = now;
     everHeard = true;
   }

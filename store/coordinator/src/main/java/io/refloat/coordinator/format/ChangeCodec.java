@@ -9,6 +9,7 @@ import io.refloat.procedure.Codec;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.control.StoredHandover;
 import io.refloat.protocol.table.TableSettings;
+import io.refloat.protocol.tenants.TenantRules;
 import java.nio.ByteBuffer;
 import java.util.List;
 
@@ -38,13 +39,20 @@ final class ChangeCodec implements Codec<ClusterChange> {
             case ClusterChange.HistoryRecorded(var news) ->
                 out.number(140).bytes(HistoryCodec.encode(news));
             case ClusterChange.VersionRecorded(var version) -> out.number(150).version(version);
+            case ClusterChange.RulesRecorded(var rules) ->
+                out.number(130).bytes(rules.toByteArray());
             case ClusterChange.RoomRecorded(var room) ->
                 RoomCodec.write(out.number(RoomCodec.CHANGE), room);
             case ClusterChange.OfSnapshot ofSnapshot ->
                 out.number(170).bytes(SnapshotCodec.encode(ofSnapshot));
+            case ClusterChange.ManifestForgotten(var manifest, var orphans) ->
+                SnapshotCodec.writeManifest(
+                    out.number(174).list(orphans, StateEncoder::text), manifest);
             case ClusterChange.TransferRecorded(var transfer) ->
                 TransferCodec.write(out.number(190), transfer);
             case ClusterChange.TransferEnded(long operation) -> out.number(191).number(operation);
+            case ClusterChange.OfSchedule ofSchedule ->
+                ScheduleCodec.writeChange(out.number(ScheduleCodec.CHANGE), ofSchedule);
             case ClusterChange.OfLoad ofLoad -> LoadCodec.writeChange(out, ofLoad);
             case ClusterChange.OfServer ofServer -> write(ofServer, out);
             case ClusterChange.OfTable ofTable -> write(ofTable, out);
@@ -102,6 +110,8 @@ final class ChangeCodec implements Codec<ClusterChange> {
       case 63 -> new ClusterChange.ShardSplit(in.shardId(), in.key());
       case 64 -> new ClusterChange.ShardsMerged(in.shardId(), in.shardId());
       case 68 -> handover(in.message(StoredHandover.parser()));
+      case 71 ->
+          new ClusterChange.ShardCheckpointed(in.shardId(), in.server(), in.place(), in.number());
       case 67 -> new ClusterChange.FileMoved(in.shardId(), in.text(), in.locator());
       case 66 ->
           new ClusterChange.FilesChanged(
@@ -122,12 +132,19 @@ final class ChangeCodec implements Codec<ClusterChange> {
               in.list(StateDecoder::span),
               in.flag(),
               in.list(StateDecoder::number));
+      case 130 -> new ClusterChange.RulesRecorded(in.message(TenantRules.parser()));
       case 140 -> new ClusterChange.HistoryRecorded(HistoryCodec.decode(in.bytes()));
       case 170 -> SnapshotCodec.change(in);
       case 165 -> new ClusterChange.TableExtended(in.text(), in.list(StateDecoder::key), in.flag());
       case 173 -> new ClusterChange.TableEmptied(in.table(), in.integer());
+      case 174 -> {
+        List<String> orphans = in.list(StateDecoder::text);
+        yield new ClusterChange.ManifestForgotten(SnapshotCodec.readManifest(in), orphans);
+      }
+      case 175 -> new ClusterChange.TableShrunk(in.table(), in.integer());
       case 171 -> new ClusterChange.TableHidden(in.table());
       case 172 -> SnapshotCodec.rowsCleared(in);
+      case ScheduleCodec.CHANGE -> ScheduleCodec.readChange(in);
       case LoadCodec.CHANGE -> LoadCodec.readChange(in);
       case 190 -> new ClusterChange.TransferRecorded(TransferCodec.read(in));
       case 191 -> new ClusterChange.TransferEnded(in.number());
@@ -191,6 +208,8 @@ final class ChangeCodec implements Codec<ClusterChange> {
           out.number(165).text(name).list(keys, StateEncoder::key).flag(isLast);
       case ClusterChange.TableEmptied(var table, int leastShards) ->
           out.number(173).table(table).number(leastShards);
+      case ClusterChange.TableShrunk(var table, int shards) ->
+          out.number(175).table(table).number(shards);
       case ClusterChange.TableHidden(var table) -> out.number(171).table(table);
       case ClusterChange.RowsCleared cleared ->
           out.number(172).bytes(SnapshotCodec.encode(cleared));
@@ -218,6 +237,8 @@ final class ChangeCodec implements Codec<ClusterChange> {
                       .setEdits(edits)
                       .build()
                       .toByteArray());
+      case ClusterChange.ShardCheckpointed(var shard, var id, var place, long bytes) ->
+          out.number(71).shardId(shard).server(id).place(place).number(bytes);
       case ClusterChange.ShardSplit(var parent, var key) -> out.number(63).shardId(parent).key(key);
       case ClusterChange.ShardsMerged(var lower, var upper) ->
           out.number(64).shardId(lower).shardId(upper);

@@ -1,5 +1,6 @@
 package io.refloat.coordinator.format;
 
+import com.google.common.collect.ImmutableSet;
 import io.refloat.coordinator.core.StateWire;
 import io.refloat.coordinator.state.Assignment;
 import io.refloat.coordinator.state.Assignment.Phase;
@@ -33,6 +34,7 @@ import io.refloat.environment.Feature;
 import io.refloat.environment.InheritedSteps;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.table.TableSchema;
+import io.refloat.protocol.tenants.TenantRules;
 import io.refloat.storage.Locator;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +44,13 @@ import java.util.stream.Collectors;
 
 /** The stored form of an {@link ClusterImage}. The same state always gives the same bytes. */
 final class ClusterImageFormat {
-  private static final int VERSION = 17;
+  private static final int VERSION = 19;
+
+  /** Written at cluster version 12. It has no rules for tenants. */
+  private static final int BEFORE_V13 = 18;
+
+  /** Written at cluster version 11. Its snapshots have no manifests. */
+  private static final int BEFORE_V12 = 17;
 
   /** Written until the cluster is at version 11. */
   private static final int BEFORE_V11 = 16;
@@ -114,15 +122,27 @@ final class ClusterImageFormat {
         .list(image.deadLogs(), ClusterImageFormat::writeDeadLog)
         .list(image.directives().switchedOff(), StateEncoder::automation)
         .list(image.directives().drains(), ClusterImageFormat::writeDrain);
-    out.list(image.snapshots(), SnapshotCodec::write)
+    out.list(image.snapshots(), (_, it) -> SnapshotCodec.write(out, it, version > BEFORE_V12))
         .list(image.transfers(), TransferCodec::write)
         .list(image.loads(), LoadCodec::write);
     RoomCodec.write(out, image.room());
+    if (version > BEFORE_V12) {
+      out.list(image.pinnedFiles().stream().sorted().toList(), StateEncoder::text)
+          .list(image.discardedManifests(), SnapshotCodec::writeManifest);
+    }
+    if (version > BEFORE_V13) {
+      out.bytes(image.rules().toByteArray()).list(image.schedules(), ScheduleCodec::write);
+    }
   }
 
   private static int formatAt(ClusterVersion active) {
-
-    return active.allows(Feature.SNAPSHOT_FORMAT_17) ? VERSION : BEFORE_V11;
+    if (active.allows(Feature.TENANT_RULES)) {
+      return VERSION;
+    }
+    if (active.allows(Feature.SNAPSHOT_MANIFESTS)) {
+      return BEFORE_V13;
+    }
+    return active.allows(Feature.SNAPSHOT_FORMAT_17) ? BEFORE_V12 : BEFORE_V11;
   }
 
   static ClusterImage read(StateDecoder in) {
@@ -158,10 +178,16 @@ final class ClusterImageFormat {
             Set.copyOf(in.list(StateDecoder::automation)),
             in.list(
                 _ -> new Drain(in.text(), in.number(), in.list(StateDecoder::shardId), in.flag()))),
-        version > WITHOUT_SNAPSHOTS ? in.list(SnapshotCodec::read) : List.of(),
+        version > WITHOUT_SNAPSHOTS
+            ? in.list(_ -> SnapshotCodec.read(in, version > BEFORE_V12))
+            : List.of(),
         version > WITHOUT_SNAPSHOTS ? in.list(TransferCodec::read) : List.of(),
         version > WITHOUT_LOADS ? in.list(LoadCodec::read) : List.of(),
-        version > WITHOUT_ROOM ? RoomCodec.read(in) : RoomRecord.NONE);
+        version > WITHOUT_ROOM ? RoomCodec.read(in) : RoomRecord.NONE,
+        version > BEFORE_V12 ? ImmutableSet.copyOf(in.list(StateDecoder::text)) : Set.of(),
+        version > BEFORE_V12 ? in.list(SnapshotCodec::readManifest) : List.of(),
+        version > BEFORE_V13 ? in.message(TenantRules.parser()) : TenantRules.getDefaultInstance(),
+        version > BEFORE_V13 ? in.list(ScheduleCodec::read) : List.of());
   }
 
   private static void writeDeadLog(StateEncoder out, FencedWalState log) {

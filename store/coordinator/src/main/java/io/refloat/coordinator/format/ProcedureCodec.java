@@ -5,6 +5,8 @@ import io.refloat.coordinator.core.SettingsWire;
 import io.refloat.coordinator.operations.AbandonLost;
 import io.refloat.coordinator.operations.AlterTable;
 import io.refloat.coordinator.operations.AttachFiles;
+import io.refloat.coordinator.operations.ChangeRules;
+import io.refloat.coordinator.operations.ChangeSchedule;
 import io.refloat.coordinator.operations.CreateTable;
 import io.refloat.coordinator.operations.DrainServer;
 import io.refloat.coordinator.operations.DropTable;
@@ -30,6 +32,7 @@ import io.refloat.environment.VersionRange;
 import io.refloat.procedure.Codec;
 import io.refloat.procedure.Procedure;
 import io.refloat.protocol.table.SettingsChange;
+import io.refloat.protocol.tenants.RulesEdit;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
@@ -56,6 +59,8 @@ final class ProcedureCodec implements Codec<Procedure<ClusterState, ClusterChang
             case RecoverServer(var server, var name) -> out.number(1).server(server).text(name);
             case AbandonLost order -> AbandonLostCodec.write(order, out);
             case SnapshotOperation operation -> SnapshotOperationCodec.write(operation, out);
+            case ChangeSchedule(var change) ->
+                ScheduleCodec.writeChange(out.number(ScheduleCodec.OPERATION), change);
             case StageFiles operation -> LoadCodec.writeStage(out, operation);
             case AttachFiles operation -> LoadCodec.writeAttach(out, operation);
             case Operation operation -> write(operation, out);
@@ -65,6 +70,7 @@ final class ProcedureCodec implements Codec<Procedure<ClusterState, ClusterChang
             case UndrainServer(var server) -> out.number(31).text(server);
             case SwitchAutomation(var automation, boolean on) ->
                 out.number(32).automation(automation).flag(on);
+            case ChangeRules(var edit) -> out.number(33).bytes(edit.toByteArray());
             default -> throw new IllegalArgumentException("cannot store " + procedure);
           }
         });
@@ -190,11 +196,13 @@ final class ProcedureCodec implements Codec<Procedure<ClusterState, ClusterChang
               tag == 171);
       case 20, 21 -> new MaintainTable(in.text(), tag == 21, in.key());
       case TransferCodec.OPERATION -> TransferCodec.readOperation(in);
+      case ScheduleCodec.OPERATION -> new ChangeSchedule(ScheduleCodec.readChange(in));
       case LoadCodec.STAGE -> LoadCodec.readStage(in);
       case LoadCodec.ATTACH -> LoadCodec.readAttach(in);
       case 30 -> new DrainServer(in.text());
       case 31 -> new UndrainServer(in.text());
       case 32 -> new SwitchAutomation(in.automation(), in.flag());
+      case 33 -> new ChangeRules(in.message(RulesEdit.parser()));
       case AbandonLostCodec.PLAIN, AbandonLostCodec.WITH_CONSENT -> AbandonLostCodec.read(tag, in);
       case 50 -> new FinalizeUpgrade(new ClusterVersion(in.integer()), in.text()).under(supported);
       case SnapshotOperationCodec.CREATE,

@@ -25,6 +25,7 @@ final class TransferCodec {
             .setAttempt(transfer.attempt())
             .setEpoch(transfer.epoch().value())
             .setBytes(transfer.bytes())
+            .setTable(transfer.table())
             .setPercent(transfer.percent())
             .setFailure(transfer.failure());
     out.bytes(stored.build().toByteArray());
@@ -46,6 +47,7 @@ final class TransferCodec {
         stored.getAttempt(),
         new AssignmentEpoch(stored.getEpoch()),
         stored.getBytes(),
+        stored.getTable(),
         stored.getPercent(),
         stored.getFailure());
   }

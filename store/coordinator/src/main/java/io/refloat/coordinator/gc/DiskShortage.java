@@ -1,20 +1,13 @@
 package io.refloat.coordinator.gc;
 
-import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.Multiset;
 import io.refloat.coordinator.state.ClusterState;
-import io.refloat.coordinator.state.FileHolder;
 import io.refloat.coordinator.state.RoomOutlook;
 import io.refloat.coordinator.state.RoomRecord;
 import io.refloat.coordinator.state.Snapshot;
-import io.refloat.coordinator.state.SortedFileRef;
-import io.refloat.coordinator.state.UnflushedWalRef;
 import io.refloat.storage.StorageSpace;
 import java.time.Duration;
-import java.util.Collection;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
@@ -39,9 +32,6 @@ final class DiskShortage {
   /** A snapshot that takes this long on full disks waits for a flush that has no room. */
   private static final Duration STALLED = Duration.ofSeconds(5);
 
-  /** Counting files takes the core's time, so it rests after a count that found nothing to free. */
-  private static final Duration REST = Duration.ofSeconds(5);
-
   /** Freed space takes a while to show, so each round frees this part of what is kept. */
   private static final int PARTS = 4;
 
@@ -51,7 +41,7 @@ final class DiskShortage {
   private final boolean isSuccessor;
   private @Nullable AbsenceGrace grace;
   private Duration shortSince = Duration.ZERO;
-  private Duration restsUntil = Duration.ZERO;
+
   private boolean wasShort;
 
   /** Of undo snapshots, as of the last count, if that left them all in place. */
@@ -68,31 +58,43 @@ final class DiskShortage {
     }
   }
 
-  /** Call it every round, with the engine's clock. */
-  List<Snapshot> cure(StorageSpace space, ClusterState state, Duration now) {
+  /** Whether the shortage has lasted. Call it every round, with the engine's clock. */
+  boolean callsForUndo(StorageSpace space, ClusterState state, Duration now) {
     if (!wasShort) {
       shortSince = now;
     }
     wasShort = !isExcused(space, state, now) && (space.isShort() || space.isFull());
-    Collection<Snapshot> kept = state.snapshots().forUndo();
-    if (!wasShort || kept.isEmpty() || now.minus(shortSince).compareTo(patienceWith(space)) < 0) {
-      givingWay = ImmutableMultiset.of();
-      return List.of();
-    }
-    if (now.compareTo(restsUntil) < 0) {
-      return List.of();
-    }
-    List<Snapshot> complete = kept.stream().filter(Snapshot::isComplete).toList();
-    Multiset<String> references = referencesOf(complete);
-    Stream<Snapshot> stalled =
-        kept.stream()
-            .filter(it -> space.isFull() && !it.isComplete())
-            .filter(it -> now.minus(it.head().clock()).compareTo(STALLED) >= 0);
-    List<Snapshot> due =
-        Stream.concat(stalled, worthDeleting(complete, references, space, state).stream()).toList();
-    givingWay = due.isEmpty() && space.isFull() ? references : ImmutableMultiset.of();
-    restsUntil = due.isEmpty() ? now.plus(REST) : now;
-    return due;
+    boolean calls =
+        wasShort
+            && !state.snapshots().forUndo().isEmpty()
+            && now.minus(shortSince).compareTo(space.isFull() ? LASTING_IF_FULL : LASTING) >= 0;
+    givingWay = calls ? givingWay : ImmutableMultiset.of();
+    return calls;
+  }
+
+  /** Those that are still being taken, and wait for a flush that has no room. */
+  static List<Snapshot> stalled(StorageSpace space, ClusterState state, Duration now) {
+    return state.snapshots().forUndo().stream()
+        .filter(it -> space.isFull() && !it.isComplete())
+        .filter(it -> now.minus(it.head().clock()).compareTo(STALLED) >= 0)
+        .toList();
+  }
+
+  /**
+   * Those that are to go now. On full disks it passes over one that is in use, since its operation
+   * may be waiting for the room that the others hold.
+   */
+  List<Snapshot> choose(
+      UndoSizes sizes, StorageSpace space, ClusterState state, Predicate<Snapshot> isInUse) {
+    List<Snapshot> measured =
+        state.snapshots().forUndo().stream()
+            .filter(it -> sizes.bytes().containsKey(it.name()))
+            .toList();
+    List<Snapshot> due = worthDeleting(measured, sizes.bytes(), space);
+    givingWay = due.isEmpty() && space.isFull() ? sizes.references() : ImmutableMultiset.of();
+    return space.isFull() && due.stream().anyMatch(isInUse)
+        ? worthDeleting(measured.stream().filter(isInUse.negate()).toList(), sizes.bytes(), space)
+        : due;
   }
 
   /** As {@link RoomOutlook#referencesThatGiveWay}. */
@@ -118,10 +120,6 @@ final class DiskShortage {
     return observe(space, state, now).excusedSince().isPresent();
   }
 
-  private static Duration patienceWith(StorageSpace space) {
-    return space.isFull() ? LASTING_IF_FULL : LASTING;
-  }
-
   /** As many of the first as it takes for their sizes to add up to {@code wanted}. */
   static List<Snapshot> oldest(
       Stream<Snapshot> snapshots, long wanted, ToLongFunction<Snapshot> size) {
@@ -130,61 +128,16 @@ final class DiskShortage {
   }
 
   private static List<Snapshot> worthDeleting(
-      List<Snapshot> kept, Multiset<String> references, StorageSpace space, ClusterState state) {
-    Map<String, Long> held = bytesHeldBy(kept, references, state);
+      List<Snapshot> kept, Map<String, Long> held, StorageSpace space) {
     ToLongFunction<Snapshot> bytes = it -> held.getOrDefault(it.name(), 0L);
     long total = kept.stream().mapToLong(bytes).sum();
     // No more than a server may leave unflushed is worth giving up only on full disks.
-    long wanted =
-        space.isFull()
-            ? total - Math.min(space.unflushedBytes(), StorageSpace.SMALL_FILE_BYTES)
-            : Math.min(total - space.unflushedBytes(), total / PARTS);
+    long spared =
+        Math.min(space.unflushedBytes(), space.isFull() ? StorageSpace.SMALL_FILE_BYTES : total);
+    long wanted = Math.min(total - spared, total / PARTS);
     return oldest(
         kept.stream().filter(it -> bytes.applyAsLong(it) > total / kept.size() / NEGLIGIBLE),
         wanted,
         bytes);
-  }
-
-  private static Multiset<String> referencesOf(List<Snapshot> snapshots) {
-    Multiset<String> references = HashMultiset.create();
-    snapshots.stream()
-        .flatMap(it -> new FileHolder.OfSnapshot(it).countedPaths())
-        .forEach(references::add);
-    return references;
-  }
-
-  /** By each one's name, the bytes of the files and dead logs that only these refer to. */
-  private static Map<String, Long> bytesHeldBy(
-      List<Snapshot> snapshots, Multiset<String> references, ClusterState state) {
-    var held = new HashMap<String, Long>();
-    for (Snapshot snapshot : snapshots) {
-      var counted = new HashSet<String>();
-      Predicate<String> counts =
-          path -> state.files().references(path) == references.count(path) && counted.add(path);
-      long ofFiles =
-          snapshot
-              .files()
-              .filter(it -> counts.test(it.path()))
-              .mapToLong(SortedFileRef::bytes)
-              .sum();
-      long ofLogs =
-          snapshot
-              .bequests()
-              .filter(it -> counts.test(it.log()))
-              .mapToLong(it -> bytesInStorage(it, state))
-              .sum();
-      held.put(snapshot.name(), ofFiles + ofLogs);
-    }
-    return held;
-  }
-
-  /** The size of what a server has split ahead is not recorded, so each file counts as small. */
-  private static long bytesInStorage(UnflushedWalRef edits, ClusterState state) {
-    int ahead = state.manifests().of(edits.server()).map(it -> it.files().size()).orElse(0);
-    return state
-        .deadLog(edits.server())
-        .filter(log -> !log.isHandover())
-        .map(log -> log.tailBytes() + ahead * StorageSpace.SMALL_FILE_BYTES)
-        .orElse(0L);
   }
 }

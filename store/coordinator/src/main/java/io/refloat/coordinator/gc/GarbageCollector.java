@@ -6,11 +6,14 @@ import io.refloat.coordinator.core.Term;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.procedure.Transaction;
+import io.refloat.protocol.StorageLayout;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StoragePath;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,17 +27,23 @@ public final class GarbageCollector {
   static final Duration PAUSE = Duration.ofSeconds(1);
 
   private final Term term;
+  private final Function<ClusterState, Predicate<String>> spared;
   private int lanesRunning;
   private int deletedInRound;
 
-  public GarbageCollector(Term term) {
+  /** {@code spared} tells the garbage to which a record may yet refer again. */
+  public GarbageCollector(Term term, Function<ClusterState, Predicate<String>> spared) {
+    this.spared = spared;
     this.term = term;
   }
 
   /** Collects for the rest of the term. */
   public void collect(Transaction<ClusterState, ClusterChange, Effect> transaction) {
     List<String> round =
-        transaction.state().files().garbage().stream().limit(LANES * FILES_PER_LANE).toList();
+        transaction.state().files().garbage().stream()
+            .filter(spared.apply(transaction.state()).negate())
+            .limit(LANES * FILES_PER_LANE)
+            .toList();
     if (round.isEmpty()) {
       transaction.after(PAUSE, this::collect);
       return;
@@ -49,17 +58,25 @@ public final class GarbageCollector {
     }
   }
 
+  /** A log may be beyond reach for long, and must not keep files from being counted as deleted. */
   private List<String> delete(List<String> paths) {
+    List<String> files = paths.stream().filter(GarbageCollector::isSortedFile).toList();
     var deleted = new ArrayList<String>();
     try {
-      for (String path : paths) {
+      term.storage().deleteAll(files.stream().map(StoragePath::new).toList());
+      deleted.addAll(files);
+      for (String path : paths.stream().filter(it -> !isSortedFile(it)).toList()) {
         term.storage().delete(new StoragePath(path));
         deleted.add(path);
       }
     } catch (StorageException e) {
-      log.warn("Cannot delete {} yet: {}", paths.get(deleted.size()), e.getMessage());
+      log.warn("Cannot delete {} files yet: {}", paths.size() - deleted.size(), e.getMessage());
     }
     return deleted;
+  }
+
+  private static boolean isSortedFile(String path) {
+    return path.startsWith(StorageLayout.SORTED_FILES);
   }
 
   private void deleted(

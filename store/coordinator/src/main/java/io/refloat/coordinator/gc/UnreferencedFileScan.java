@@ -4,6 +4,8 @@ import com.google.common.collect.Comparators;
 import io.refloat.coordinator.core.CallResult;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.core.Term;
+import io.refloat.coordinator.snapshots.ManifestFiles;
+import io.refloat.coordinator.snapshots.ManifestNumber;
 import io.refloat.coordinator.state.AssignmentEpoch;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterImage;
@@ -15,6 +17,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,9 +37,18 @@ public final class UnreferencedFileScan {
   private static final int PAGE = 4096;
   private static final int MOST_PER_SWEEP = 100_000;
 
-  private final Term term;
+  /** A sweep reads every manifest, and lists every file that those keep. */
+  private static final Duration REST_PER_MANIFEST = Duration.ofMillis(100);
 
-  public UnreferencedFileScan(Term term) {
+  private final Term term;
+  private final Supplier<ManifestNumber> settled;
+  private final Predicate<ClusterState> mayAdopt;
+
+  /** While {@code mayAdopt} holds, an epoch that seems to be over may yet become current. */
+  public UnreferencedFileScan(
+      Term term, Supplier<ManifestNumber> settled, Predicate<ClusterState> mayAdopt) {
+    this.mayAdopt = mayAdopt;
+    this.settled = settled;
     this.term = term;
   }
 
@@ -47,9 +60,17 @@ public final class UnreferencedFileScan {
   private void schedule(
       Transaction<ClusterState, ClusterChange, Effect> transaction, Duration least) {
     long sinceLastDue = transaction.clock().toNanos() % INTERVAL.toNanos();
-    transaction.after(
-        Comparators.max(least, INTERVAL.minusNanos(sinceLastDue)),
-        later -> sweep(later, StorageLayout.FOLDERS, done -> schedule(done, LEAST_REST)));
+    transaction.after(Comparators.max(least, INTERVAL.minusNanos(sinceLastDue)), this::sweepAll);
+  }
+
+  private void sweepAll(Transaction<ClusterState, ClusterChange, Effect> transaction) {
+    if (mayAdopt.test(transaction.state())) {
+      transaction.after(GarbageCollector.PAUSE, this::sweepAll);
+      return;
+    }
+    long manifests = transaction.state().snapshots().manifests().count();
+    Duration rest = Comparators.max(LEAST_REST, REST_PER_MANIFEST.multipliedBy(manifests));
+    sweep(transaction, StorageLayout.FOLDERS, done -> schedule(done, rest));
   }
 
   /** Sweeps the files of one epoch at once. */
@@ -63,9 +84,10 @@ public final class UnreferencedFileScan {
       List<String> folders,
       Consumer<Transaction<ClusterState, ClusterChange, Effect>> afterwards) {
     ClusterImage image = transaction.state().image();
+    ManifestNumber last = settled.get();
     term.inBackground(
         "sweep",
-        () -> find(new UnreferencedFiles(image), folders),
+        () -> find(new UnreferencedFiles(image, last, new ManifestFiles(term.storage())), folders),
         (later, answer) -> {
           found(later, answer);
           afterwards.accept(later);

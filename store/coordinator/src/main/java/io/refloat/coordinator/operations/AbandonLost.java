@@ -12,6 +12,7 @@ import io.refloat.coordinator.state.RecoveryState;
 import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.ShardState;
 import io.refloat.coordinator.state.Snapshot;
+import io.refloat.coordinator.state.SnapshotManifest;
 import io.refloat.coordinator.state.SortedFileRef;
 import io.refloat.procedure.Lock;
 import io.refloat.procedure.Next;
@@ -116,12 +117,17 @@ public record AbandonLost(List<Loss> losses, List<ShardId> shards, Optional<Loss
         .done();
   }
 
-  /** Only an owner can salvage a file, so a snapshot stays damaged. */
+  /** Only an owner can salvage a file, so a snapshot stays damaged. This reads no manifest. */
   private void markSnapshots(Step<ClusterState, ClusterChange, Effect> step) {
     Set<String> lost = losses.stream().map(Loss::path).collect(Collectors.toSet());
     for (Snapshot snapshot : step.state().snapshots().all()) {
       List<String> own =
-          snapshot.files().map(SortedFileRef::path).filter(lost::contains).distinct().toList();
+          Stream.concat(
+                  snapshot.filesInMemory().map(SortedFileRef::path),
+                  snapshot.stored().readable().map(SnapshotManifest::path))
+              .filter(lost::contains)
+              .distinct()
+              .toList();
       if (!own.isEmpty()) {
         step.change(new ClusterChange.SnapshotDamaged(snapshot.name(), own));
       }
@@ -134,6 +140,14 @@ public record AbandonLost(List<Loss> losses, List<ShardId> shards, Optional<Loss
 
   private Next awaitShards(Step<ClusterState, ClusterChange, Effect> step) {
     ClusterState state = step.state();
+    // Only now can no further manifest be written that has one of the files unmarked.
+    Set<String> files =
+        ofKind(losses, Loss.Kind.SORTED_FILE).map(Loss::path).collect(Collectors.toSet());
+    if (!step.isAnswered()
+        && !files.isEmpty()
+        && state.snapshots().manifests().findAny().isPresent()) {
+      return step.send(new Effect.MarkSnapshots(step.id(), files)).waitFor(step.id());
+    }
     List<ShardState> holders =
         state.shards().stream().filter(shard -> shard.contents().hasGivenUpFiles()).toList();
     holders.forEach(shard -> dropClearedFiles(step, shard));

@@ -9,6 +9,7 @@ import io.refloat.coordinator.state.RowKeyRange;
 import io.refloat.coordinator.state.TableDescriptor;
 import io.refloat.coordinator.state.TableSettings;
 import io.refloat.coordinator.state.TableState;
+import io.refloat.coordinator.state.TableTotals;
 import io.refloat.environment.ClusterInstant;
 import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Feature;
@@ -197,6 +198,15 @@ public record AlterTable(
         left > Limits.MAX_FAMILIES,
         Refusal.Kind.INVALID,
         "a table has at most " + Limits.MAX_FAMILIES + " families, and this would leave " + left);
+  }
+
+  @Override
+  public Optional<Footprint> footprint(ClusterState state) {
+    TableState before = tableIn(state);
+    long bytes =
+        TableTotals.bytesOf(familiesLeftOf(before.schema()))
+            + before.schema().settings().changedBy(settings).bytes();
+    return Optional.of(new Footprint(table, before.weight(), bytes));
   }
 
   @Override

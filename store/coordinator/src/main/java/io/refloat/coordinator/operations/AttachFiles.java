@@ -89,14 +89,10 @@ public record AttachFiles(
     return step.waitForAny(List.of(next.id(), new StagedLoad.Key(load)));
   }
 
-  /** If a server dies meanwhile, the other shards serve again while its own are recovered. */
   private Next close(Step<ClusterState, ClusterChange, Effect> step) {
-    List<ShardState> shards = shardsIn(step.state());
-    if (shards.stream().anyMatch(it -> it.hasEditsInDeadLog(step.state()))) {
-      var _ = ShardSteps.open(step, shards);
-      return again(step.remember(at(range.start(), false)));
-    }
-    return walk(step, range).closeInTime();
+    return new ShardPause(
+            step, step.state().tableNamed(table).orElseThrow(), range, ShardPause.Rows.CHANGED)
+        .close();
   }
 
   /** A load that has been abandoned stays in the state for some steps more. */

@@ -4,6 +4,9 @@ import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.core.TransferOrder;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.SnapshotRegistry;
+import io.refloat.coordinator.state.TableState;
+import io.refloat.environment.Feature;
 import io.refloat.procedure.Lock;
 import io.refloat.procedure.Next;
 import io.refloat.procedure.Plan;
@@ -39,7 +42,22 @@ public record CreateBackup(TransferOrder order, int percent) implements Snapshot
 
   @Override
   public Optional<Refusal> refusal(ClusterState state) {
-    return Refusal.unlessTableExists(state, order.table());
+    return Refusal.unlessTableExists(state, order.table())
+        .or(
+            () ->
+                state
+                    .tableNamed(order.table())
+                    .filter(_ -> !state.allows(Feature.PAGED_BACKUPS))
+                    .flatMap(CreateBackup::tooLarge));
+  }
+
+  /** Without pages, a backup's list of files is in the coordinator's memory as a whole. */
+  private static Optional<Refusal> tooLarge(TableState table) {
+    return Refusal.when(
+        table.shards().size() + table.files().references() > SnapshotRegistry.MOST_WEIGHT,
+        Refusal.Kind.INVALID,
+        "with this coordinator's heap, a backup may have at most %d shards and files until the upgrade is finalized"
+            .formatted(SnapshotRegistry.MOST_WEIGHT));
   }
 
   /** If it waited for its twin's copying, its table's other operations would wait behind it. */

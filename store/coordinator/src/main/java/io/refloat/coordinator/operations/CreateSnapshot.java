@@ -6,8 +6,10 @@ import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.RowKey;
 import io.refloat.coordinator.state.RowKeyRange;
 import io.refloat.coordinator.state.ShardState;
+import io.refloat.coordinator.state.Snapshot;
 import io.refloat.coordinator.state.SnapshotRegistry;
 import io.refloat.coordinator.state.TableState;
+import io.refloat.environment.Feature;
 import io.refloat.procedure.Lock;
 import io.refloat.procedure.Next;
 import io.refloat.procedure.Plan;
@@ -26,6 +28,9 @@ import java.util.Optional;
  */
 public record CreateSnapshot(String table, String name, long expiresMicros, RowKey reached)
     implements SnapshotOperation {
+  /** The walk waits while this many references have yet to be stored. */
+  private static final long MOST_UNSTORED = 1 << 18;
+
   public CreateSnapshot(String table, String name) {
     this(table, name, 0, RowKey.UNBOUNDED);
   }
@@ -61,6 +66,10 @@ public record CreateSnapshot(String table, String name, long expiresMicros, RowK
   private Next advance(Step<ClusterState, ClusterChange, Effect> step) {
     if (step.state().snapshots().room() < 0) {
       return step.fail(noRoom());
+    }
+    Snapshot snapshot = step.state().snapshots().named(name).orElseThrow();
+    if (snapshot.partsWeight() > MOST_UNSTORED && snapshot.isPassing()) {
+      return step.waitFor(snapshot.head());
     }
     return new SnapshotSteps(step, name)
         .walk(
@@ -107,11 +116,14 @@ public record CreateSnapshot(String table, String name, long expiresMicros, RowK
 
   private static Optional<Refusal> tooLarge(ClusterState state, TableState table) {
     long weight = table.shards().size() + table.files().references();
+    if (state.allows(Feature.SNAPSHOT_MANIFESTS)) {
+      weight = Math.min(weight, Snapshot.MOST_PASSING_WEIGHT);
+    }
     return Refusal.when(weight > state.snapshots().room(), Refusal.Kind.INVALID, noRoom());
   }
 
   private static String noRoom() {
-    return "snapshots may refer to at most %d shards and files in all; delete some"
+    return "the coordinator has room for at most %d entries of snapshots in its memory; delete some"
         .formatted(SnapshotRegistry.MOST_WEIGHT);
   }
 

@@ -8,6 +8,7 @@ import io.refloat.coordinator.state.RowKey;
 import io.refloat.coordinator.state.Snapshot;
 import io.refloat.coordinator.state.TableSettings;
 import io.refloat.coordinator.state.TableState;
+import io.refloat.coordinator.state.TableTotals;
 import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Feature;
 import io.refloat.procedure.Next;
@@ -54,6 +55,7 @@ public record CreateTable(
   /** Its lock does not keep other tables from taking the room that the check saw. */
   private Next add(Step<ClusterState, ClusterChange, Effect> step) {
     return tooLarge(step.state())
+        .or(() -> beyondItsShare(step))
         .map(why -> step.fail(why.message()))
         .orElseGet(() -> giveSettings(addFirstShards(step), table, settings).done());
   }
@@ -80,7 +82,8 @@ public record CreateTable(
     TableState added = tableIn(step.state());
     int keysUsed = added.shards().size() - 1;
     return keysUsed < splitKeys.size() && added.offlineShards() == 1
-        ? tooManyShards(step.state(), splitKeys, table)
+        ? tooManyShards(step.state(), weight(), table)
+            .or(() -> beyondItsShare(step))
             .map(why -> step.fail(why.message()))
             .orElseGet(() -> step.change(sliceFrom(keysUsed)).waitFor(table))
         : step.until(added.offlineShards() == 0, table);
@@ -110,18 +113,31 @@ public record CreateTable(
   }
 
   private Optional<Refusal> tooLarge(ClusterState state) {
-    return tooManyShards(state, splitKeys, table)
+    return tooManyShards(state, weight(), table)
         .or(() -> FamilyLimit.refusal(state, List.of(), families))
         .or(() -> FamilyLimit.refusal(state, TableSettings.NONE, settings));
   }
 
+  @Override
+  public Optional<Footprint> footprint(ClusterState state) {
+    long bytes = TableTotals.bytesOf(families) + settings.bytes();
+    return Optional.of(new Footprint(table, weight(), bytes));
+  }
+
+  static long mostShards(ClusterState state) {
+    return MAX_SHARDS_PER_SERVER * Math.max(state.servers().latest().size(), 1);
+  }
+
+  private long weight() {
+    return 1 + splitKeys.stream().mapToLong(TableState::weightOf).sum();
+  }
+
   /** For a table that is to be made of a snapshot, in the place of any that has its name. */
   static Optional<Refusal> tooLarge(ClusterState state, Snapshot snapshot, String table) {
-    List<RowKey> splitKeys =
-        snapshot.parts().stream().skip(1).map(it -> it.range().start()).toList();
+
     List<FamilyDescriptor> replaced =
         state.tableNamed(table).map(it -> it.schema().families()).orElse(List.of());
-    return tooManyShards(state, splitKeys, table)
+    return tooManyShards(state, snapshot.totals().shardWeight(), table)
         .or(() -> FamilyLimit.refusal(state, replaced, snapshot.head().schema().families()))
         .or(
             () ->
@@ -134,12 +150,11 @@ public record CreateTable(
                     snapshot.head().schema().settings()));
   }
 
-  private static Optional<Refusal> tooManyShards(
-      ClusterState state, List<RowKey> splitKeys, String table) {
+  private static Optional<Refusal> tooManyShards(ClusterState state, long wanted, String table) {
     long replaced = state.tableNamed(table).map(TableState::weight).orElse(0L);
-    long most = MAX_SHARDS_PER_SERVER * Math.max(state.servers().latest().size(), 1);
+    long most = mostShards(state);
     long taken = state.totals().weight() - replaced;
-    long wanted = 1 + splitKeys.stream().mapToLong(TableState::weightOf).sum();
+
     return Refusal.when(
         taken + wanted > most,
         Refusal.Kind.INVALID,

@@ -28,6 +28,7 @@ public record DropTable(String table, boolean undoable) implements Operation {
   private static final Duration LONGEST_WAIT_FOR_ROOM = Duration.ofSeconds(20);
 
   private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(1);
+  private static final Duration BETWEEN_SLICES = Duration.ofMillis(1);
 
   /** For good. */
   public DropTable(String table) {
@@ -103,11 +104,9 @@ public record DropTable(String table, boolean undoable) implements Operation {
       return check(step);
     }
     List<IncarnationId> unfenced =
-        state
-            .shardsIn(tableIn(state), RowKeyRange.ALL)
-            .filter(it -> it.phase() == Assignment.Phase.RECOVERING)
-            .map(ShardState::server)
-            .distinct()
+        tableIn(state).servers().stream()
+            .filter(it -> !state.servers().isLiving(it))
+            .sorted()
             .toList();
     return unfenced.isEmpty()
         ? step.done()
@@ -128,14 +127,41 @@ public record DropTable(String table, boolean undoable) implements Operation {
     if (doomed.stage() != TableState.Stage.DROPPING) {
       return retire(step, doomed).waitFor(name);
     }
-    return doomed.isAtRest()
+    ClusterState state = step.state();
+    if (!state.allows(Feature.TABLES_IN_SLICES)) {
+      return doomed.isAtRest()
+          ? step.change(new ClusterChange.TableRemoved(doomed.id())).done()
+          : step.waitFor(name);
+    }
+    int size =
+        Slices.sizeOf(
+            state, state.shardsIn(doomed, RowKeyRange.ALL).map(ShardState::contents).iterator());
+    List<ShardState> busy =
+        state
+            .shardsIn(doomed, RowKeyRange.ALL)
+            .limit(size)
+            .filter(it -> !it.isAtRest() || it.goal().isServing())
+            .toList();
+    if (!busy.isEmpty()) {
+      state
+          .shardsIn(doomed, RowKeyRange.ALL)
+          .limit(size)
+          .forEach(it -> ShardSteps.want(step, it, new TargetState.Discarded()));
+      return step.waitFor(busy.getLast().id());
+    }
+    return size == doomed.shards().size()
         ? step.change(new ClusterChange.TableRemoved(doomed.id())).done()
-        : step.waitFor(name);
+        : step.change(new ClusterChange.TableShrunk(doomed.id(), size))
+            .waitFor(step.id(), BETWEEN_SLICES);
   }
 
+  /** The shards of a large table are only discarded as {@link #remove} comes to them. */
   private static Step<ClusterState, ClusterChange, Effect> retire(
       Step<ClusterState, ClusterChange, Effect> step, TableState doomed) {
-    return step.change(new ClusterChange.TableRetired(doomed.id()));
+    return step.change(
+        Slices.isLarge(step.state(), doomed)
+            ? new ClusterChange.TableHidden(doomed.id())
+            : new ClusterChange.TableRetired(doomed.id()));
   }
 
   @Override

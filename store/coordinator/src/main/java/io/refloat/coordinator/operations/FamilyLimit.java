@@ -14,7 +14,7 @@ import java.util.Optional;
  */
 final class FamilyLimit {
   /** About a quarter of a million families with short names. */
-  private static final long MOST_BYTES = 16 << 20;
+  static final long MOST_BYTES = 16 << 20;
 
   /** A read may look at each of them for every cell. */
   private static final int MOST_FORMER_LIMITS = 1_000;

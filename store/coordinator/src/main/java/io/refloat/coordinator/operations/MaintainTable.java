@@ -39,7 +39,7 @@ public record MaintainTable(String table, boolean compact, RowKey from) implemen
   }
 
   private Next advance(Step<ClusterState, ClusterChange, Effect> step) {
-    Optional<ShardState> next = walk(step).maintain(compact);
+    Optional<ShardState> next = compact ? walk(step).compact() : walk(step).flush();
     RowKey reached = next.map(it -> it.range().start()).orElse(RowKey.UNBOUNDED);
     if (!reached.equals(from)) {
       step.remember(new MaintainTable(table, compact, reached));

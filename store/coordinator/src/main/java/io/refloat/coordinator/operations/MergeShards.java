@@ -31,13 +31,13 @@ public record MergeShards(String table, RowKey key) implements Operation {
         .then("open the child", step -> ShardSteps.open(step, List.of(shardAt(step.state(), key))));
   }
 
-  /** A healthy shard is not kept closed for as long as its neighbour's recovery may take. */
+  /** Nobody needs a merge enough to pause a healthy shard twice for it. */
   private Next close(Step<ClusterState, ClusterChange, Effect> step) {
     List<ShardState> parents = parents(step.state());
     if (parents.stream().filter(each -> each.phase() == Assignment.Phase.RECOVERING).count() == 1) {
       return step.fail("the server of one of the shards died");
     }
-    return ShardSteps.close(step, parents);
+    return ShardPause.close(step, parents);
   }
 
   private Next reopen(Step<ClusterState, ClusterChange, Effect> step) {

@@ -42,7 +42,7 @@ public record MoveShard(String table, RowKey key, String target, IncarnationId o
         .step("check", this::check, Step::done)
         .step("note where it is", this::noteOrigin, Step::done)
         .step("flush it", unlessArrived(this::flush), this::reopenAtOrigin)
-        .step("close it", unlessArrived(ShardSteps::close), this::reopenAtOrigin)
+        .step("close it", unlessArrived(ShardPause::close), this::reopenAtOrigin)
         .step("open it on the target", this::openOnTarget, this::closeUnlessAtOrigin)
         .commit("keep it there", step -> hasArrived(step) ? step.done() : targetFailed(step));
   }
@@ -77,9 +77,14 @@ public record MoveShard(String table, RowKey key, String target, IncarnationId o
       return step.done();
     }
     boolean stays = shard(step).server().equals(origin) || !step.state().servers().isLiving(origin);
-    return stays && !(shard(step).goal() instanceof TargetState.OpenOn)
-        ? step.done()
-        : ShardSteps.close(step, List.of(shard(step)));
+    if (stays && !(shard(step).goal() instanceof TargetState.OpenOn)) {
+      return step.done();
+    }
+    // An undo cannot fail, and so has no deadline.
+    return new ShardWalk(step, tableIn(step.state()), shard(step).range())
+        .close()
+        .map(it -> step.waitFor(it.id()))
+        .orElseGet(step::done);
   }
 
   private Next reopenAtOrigin(Step<ClusterState, ClusterChange, Effect> step) {

@@ -3,6 +3,7 @@ package io.refloat.coordinator.operations;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.Snapshot;
 import io.refloat.environment.ClusterVersion;
 import io.refloat.procedure.Next;
 import io.refloat.procedure.Procedure;
@@ -24,6 +25,16 @@ public interface Refusable extends Procedure<ClusterState, ClusterChange, Effect
     return refusal(view.state());
   }
 
+  /** Of a table that it makes or enlarges, afterwards. Asked only if it is not refused. */
+  default Optional<Footprint> footprint(ClusterState state) {
+    return Optional.empty();
+  }
+
+  /** The snapshot for undo whose rows it gives back to their table, if so. */
+  default Optional<Snapshot> undoing(ClusterState state) {
+    return Optional.empty();
+  }
+
   /**
    * The form in which it is submitted to a cluster of that version. Even one that is refused is
    * recorded, so one that has no such form must throw.
@@ -42,8 +53,16 @@ public interface Refusable extends Procedure<ClusterState, ClusterChange, Effect
     return this;
   }
 
+  /** For each step that adds to its {@link #footprint}, since others may have taken the room. */
+  default Optional<Refusal> beyondItsShare(Step<ClusterState, ClusterChange, Effect> step) {
+    return OwnerShare.refusal(step.state(), step.submitter(), this);
+  }
+
   /** The first step of every plan. It has nothing to undo. */
   default Next check(Step<ClusterState, ClusterChange, Effect> step) {
-    return refusal(step.state()).map(why -> step.fail(why.message())).orElseGet(step::done);
+    return refusal(step.state())
+        .or(() -> beyondItsShare(step))
+        .map(why -> step.fail(why.message()))
+        .orElseGet(step::done);
   }
 }

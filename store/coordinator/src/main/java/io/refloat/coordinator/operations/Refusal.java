@@ -57,7 +57,7 @@ public record Refusal(Kind kind, String message) {
         "table '" + table + "' already exists");
   }
 
-  static Optional<Refusal> unlessSnapshotExists(ClusterState state, String name) {
+  public static Optional<Refusal> unlessSnapshotExists(ClusterState state, String name) {
     String hint = name.startsWith(UndoNames.PREFIX) ? ": " + UNDO_IS_LIMITED : "";
     return when(
         state.snapshots().named(name).isEmpty(),

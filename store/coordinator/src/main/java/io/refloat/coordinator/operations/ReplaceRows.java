@@ -80,6 +80,11 @@ public record ReplaceRows(
   }
 
   private Next flush(Step<ClusterState, ClusterChange, Effect> step) {
+    Optional<Next> loading =
+        sourceIn(step.state()).flatMap(_ -> new SnapshotSteps(step, snapshot).load());
+    if (loading.isPresent()) {
+      return loading.get();
+    }
     if (mayRenew()) {
       step.send(new Effect.AwaitExhaustion(step.id()));
     }
@@ -136,20 +141,15 @@ public record ReplaceRows(
     return step.state().tableNamed(table).map(it -> new ShardWalk(step, it, left));
   }
 
-  /**
-   * Rows can be cut out of files, but not out of a dead server's log: the outcomes of their writes
-   * would go too, and a retry would bring one back.
-   */
   private Next close(Step<ClusterState, ClusterChange, Effect> step) {
     if (renewal(step).filter(TableRenewal::canBegin).isPresent()) {
       return step.done();
     }
-    List<ShardState> shards = shardsIn(step.state());
-    if (keepsTable(step.state())
-        && shards.stream().anyMatch(it -> it.hasEditsInDeadLog(step.state()))) {
-      return step.fail("the server of one of the shards died; try again once it serves");
-    }
-    return walk(step).map(ShardWalk::closeInTime).orElseGet(step::done);
+    var rows = keepsTable(step.state()) ? ShardPause.Rows.CHANGED : ShardPause.Rows.UNTOUCHED;
+    return step.state()
+        .tableNamed(table)
+        .map(it -> new ShardPause(step, it, range, rows).close())
+        .orElseGet(step::done);
   }
 
   private Next replace(Step<ClusterState, ClusterChange, Effect> step) {
@@ -159,7 +159,7 @@ public record ReplaceRows(
     }
     // Checked afterwards, a range would count twice.
     boolean returnsRange = !snapshot.isEmpty() && keepsTable(step.state());
-    if (returnsRange && refusal(step.state()).isPresent()) {
+    if (returnsRange && refusal(step.state()).or(() -> beyondItsShare(step)).isPresent()) {
       return check(step);
     }
     Optional<TableState> old = step.state().tableNamed(table);
@@ -251,6 +251,18 @@ public record ReplaceRows(
       return SnapshotOrigin.RESTORE;
     }
     return range.equals(RowKeyRange.ALL) ? SnapshotOrigin.TRUNCATE : SnapshotOrigin.DELETE_RANGE;
+  }
+
+  @Override
+  public Optional<Footprint> footprint(ClusterState state) {
+    return sourceIn(state)
+        .filter(it -> it.head().isOfWholeTable())
+        .map(it -> Footprint.of(it, it.table()));
+  }
+
+  @Override
+  public Optional<Snapshot> undoing(ClusterState state) {
+    return sourceIn(state).filter(it -> it.head().isForUndo());
   }
 
   @Override

@@ -24,7 +24,7 @@ record ReturningEdits(ClusterState state, Snapshot snapshot) {
     // Both by a present shard, and about its upper end once it has been split.
     var bytes = new HashMap<ShardId, Long>();
     var upperEnds = new HashMap<ShardId, ShardId>();
-    for (SnapshotPart part : snapshot.parts()) {
+    for (SnapshotPart part : snapshot.allParts()) {
       long more = part.contents().handedOverBytes(state);
       RowKey key = part.range().start();
       ShardId first = table.shardHolding(key);

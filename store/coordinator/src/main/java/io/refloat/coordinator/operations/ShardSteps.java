@@ -12,7 +12,6 @@ import io.refloat.procedure.Next;
 import io.refloat.procedure.Step;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Predicate;
 
 /**
  * What a procedure can want of the shards that it has locked. Each method says so, unless that has
@@ -43,14 +42,9 @@ final class ShardSteps {
         want(step, shard, new TargetState.Flush(flushed.request()));
       }
     }
-    return until(step, shards, shard -> shard.goal().equals(flushed));
-  }
-
-  /** Done when the shards' contents are complete, and no server answers for them. */
-  static Next close(Step<ClusterState, ClusterChange, Effect> step, List<ShardState> shards) {
-    shards.forEach(shard -> want(step, shard, new TargetState.Closed()));
-    return until(
-        step, shards, shard -> shard.goal() instanceof TargetState.Closed && shard.isAtRest());
+    return shards.stream().allMatch(shard -> shard.goal().equals(flushed))
+        ? step.done()
+        : step.waitForAny(shards.stream().map(ShardState::id).toList());
   }
 
   /**
@@ -133,7 +127,7 @@ final class ShardSteps {
     return shard.goal() instanceof TargetState.Open || shard.goal().isMaintenance();
   }
 
-  private static void wantOpen(
+  static void wantOpen(
       Step<ClusterState, ClusterChange, Effect> step, ShardState shard, IncarnationId server) {
     switch (shard.goal()) {
       case TargetState.Closed _ -> want(step, shard, new TargetState.OpenOn(server));
@@ -151,14 +145,5 @@ final class ShardSteps {
     if (!shard.goal().equals(goal)) {
       step.change(new ClusterChange.ShardWanted(shard.id(), goal));
     }
-  }
-
-  private static Next until(
-      Step<ClusterState, ClusterChange, Effect> step,
-      List<ShardState> shards,
-      Predicate<ShardState> ready) {
-    return shards.stream().allMatch(ready)
-        ? step.done()
-        : step.waitForAny(shards.stream().map(ShardState::id).toList());
   }
 }

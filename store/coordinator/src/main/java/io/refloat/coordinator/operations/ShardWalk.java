@@ -8,14 +8,13 @@ import io.refloat.coordinator.state.RowKeyRange;
 import io.refloat.coordinator.state.ShardState;
 import io.refloat.coordinator.state.TableState;
 import io.refloat.coordinator.state.TargetState;
-import io.refloat.procedure.Next;
 import io.refloat.procedure.Step;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Goes through a range of a table in order of key, a few shards for each server at a time. It locks
@@ -25,9 +24,15 @@ import java.util.function.Predicate;
  * key, and waits only for that one, so that a run for each shard is not needed.
  *
  * @param left the keys that are not done
+ * @param mostAtOnce a run passes no more shards, and gives no more a new goal, so that it is short
+ * @param cutShort is told if a run has left such work, for which nothing will wake the caller
  */
 record ShardWalk(
-    Step<ClusterState, ClusterChange, Effect> step, TableState table, RowKeyRange left) {
+    Step<ClusterState, ClusterChange, Effect> step,
+    TableState table,
+    RowKeyRange left,
+    int mostAtOnce,
+    Runnable cutShort) {
   private static final int COMPACTIONS_PER_SERVER = 2;
 
   /** A server queues them. With fewer, shards that have nothing to flush wait for round trips. */
@@ -36,15 +41,16 @@ record ShardWalk(
   /** A close may have to flush, and a server that is long over one is evicted. */
   private static final int CLOSES_PER_SERVER = 32;
 
-  /** Leaves time to reopen the shards, within the minute that one may be offline. */
-  private static final Duration LONGEST_CLOSE = Duration.ofSeconds(45);
-
-  /** Flushes the shards while they serve, and perhaps compacts them, at leisure. */
-  Optional<ShardState> maintain(boolean compact) {
-    return maintain(compact, COMPACTIONS_PER_SERVER, _ -> false);
+  ShardWalk(Step<ClusterState, ClusterChange, Effect> step, TableState table, RowKeyRange left) {
+    this(step, table, left, Integer.MAX_VALUE, () -> {});
   }
 
-  /** Flushes the shards while they serve, for somebody who waits. */
+  /** Flushes and compacts the shards while they serve, at leisure. */
+  Optional<ShardState> compact() {
+    return maintain(true, COMPACTIONS_PER_SERVER, _ -> false);
+  }
+
+  /** Flushes the shards while they serve. */
   Optional<ShardState> flush() {
     return maintain(false, FLUSHES_PER_SERVER, _ -> false);
   }
@@ -56,34 +62,13 @@ record ShardWalk(
     return maintain(false, FLUSHES_PER_SERVER, shard -> shard.phase() == Assignment.Phase.CLOSED);
   }
 
-  /** Only for whoever has locked the whole table. */
+  /** Only for whoever has locked the shards. */
   Optional<ShardState> close() {
     List<ShardState> window =
         pass(CLOSES_PER_SERVER, it -> !it.goal().isServing() && it.isAtRest());
-    window.forEach(shard -> ShardSteps.want(step, shard, new TargetState.Closed()));
+    var closed = new TargetState.Closed();
+    want(window.stream().filter(shard -> !shard.goal().equals(closed)), closed);
     return window.stream().findFirst();
-  }
-
-  /**
-   * The same as a whole step, for an operation that clients wait for: it fails if it takes too
-   * long.
-   */
-  Next closeInTime() {
-    ShardState next = close().orElse(null);
-    Duration timeLeft = LONGEST_CLOSE.minus(step.elapsed());
-    if (next == null) {
-      return step.done();
-    }
-    return timeLeft.isPositive()
-        ? step.waitFor(next.id(), timeLeft)
-        : step.fail(
-            "it may keep shards closed for only %d s, and shard %d %s"
-                .formatted(
-                    LONGEST_CLOSE.toSeconds(),
-                    next.id().value(),
-                    next.phase() == Assignment.Phase.RECOVERING
-                        ? "is still being recovered"
-                        : "has not closed yet"));
   }
 
   /** What has been flushed or compacted stays so, which no reader can tell. */
@@ -95,11 +80,18 @@ record ShardWalk(
       boolean compact, int shardsPerServer, Predicate<ShardState> excused) {
     var done = new TargetState.Maintained(step.id().value());
     List<ShardState> window = pass(shardsPerServer, excused.or(shard -> shard.goal().equals(done)));
-    window.stream()
-        .filter(shard -> shard.goal() instanceof TargetState.Open)
-        .forEach(
-            it -> ShardSteps.want(step, it, new TargetState.Maintain(done.request(), compact)));
+    want(
+        window.stream().filter(shard -> shard.goal() instanceof TargetState.Open),
+        new TargetState.Maintain(done.request(), compact));
     return window.stream().findFirst();
+  }
+
+  private void want(Stream<ShardState> shards, TargetState goal) {
+    List<ShardState> some = shards.limit(mostAtOnce).toList();
+    some.forEach(shard -> ShardSteps.want(step, shard, goal));
+    if (some.size() == mostAtOnce) {
+      cutShort.run();
+    }
   }
 
   /** Passes the shards that are done, and returns those to work on next. */
@@ -107,10 +99,13 @@ record ShardWalk(
     int width = shardsPerServer * Math.max(table.servers().size(), 1);
     var window = new ArrayList<ShardState>();
     Iterator<ShardState> shards = step.state().shardsIn(table, left).iterator();
-    while (window.size() < width && shards.hasNext()) {
+    for (int seen = 0; window.size() < width && shards.hasNext(); seen++) {
       ShardState shard = shards.next();
-      if (window.isEmpty() && isDone.test(shard)) {
+      if (window.isEmpty() && seen < mostAtOnce && isDone.test(shard)) {
         release(shard);
+        if (seen == mostAtOnce - 1) {
+          cutShort.run();
+        }
       } else {
         window.add(shard);
       }

@@ -16,9 +16,11 @@ import io.refloat.procedure.Next;
 import io.refloat.procedure.Step;
 import io.refloat.protocol.UndoNames;
 import io.refloat.protocol.admin.SnapshotOrigin;
+import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 
 /**
@@ -26,6 +28,13 @@ import java.util.function.Function;
  * the procedure then goes on without it.
  */
 record SnapshotSteps(Step<ClusterState, ClusterChange, Effect> step, String name) {
+  private static final Duration ASK_AGAIN = Duration.ofSeconds(2);
+
+  /** Counting their references takes the core some 20 ms, and a recovery may be waiting for it. */
+  private static final int PARTS_PER_RECORD = 2_048;
+
+  private static final Duration BETWEEN_RECORDS = Duration.ofMillis(1);
+
   /** For the snapshot by which the running procedure can be undone. */
   static SnapshotSteps forUndo(Step<ClusterState, ClusterChange, Effect> step) {
     return new SnapshotSteps(step, UndoNames.of(step.id().value()));
@@ -63,14 +72,35 @@ record SnapshotSteps(Step<ClusterState, ClusterChange, Effect> step, String name
     }
     TableState table = step.state().table(snapshot.head().schema().table());
     var left = new RowKeyRange(snapshot.reached(), RowKey.UNBOUNDED);
-    ShardState next = advance.apply(new ShardWalk(step, table, left)).orElse(null);
+    var wasCutShort = new AtomicBoolean();
+    ShardState next =
+        advance
+            .apply(new ShardWalk(step, table, left, PARTS_PER_RECORD, () -> wasCutShort.set(true)))
+            .orElse(null);
     if (next == null) {
       return step.change(new ClusterChange.SnapshotExtended(name, left.end())).done();
     }
     if (next.range().start().compareTo(left.start()) > 0) {
       step.change(new ClusterChange.SnapshotExtended(name, next.range().start()));
     }
-    return step.waitForAny(List.of(next.id(), snapshot.head()));
+    return wasCutShort.get()
+        ? step.waitFor(snapshot.head(), BETWEEN_RECORDS)
+        : step.waitForAny(List.of(next.id(), snapshot.head()));
+  }
+
+  /**
+   * Keeps a snapshot's parts in memory for as long as the procedure has its lock. Returns how to
+   * wait, unless they are all there.
+   */
+  Optional<Next> load() {
+    Snapshot snapshot = step.state().snapshots().named(name).orElseThrow();
+    if (snapshot.residence() == Snapshot.Residence.IN_STORAGE) {
+      step.change(new ClusterChange.SnapshotWanted(name, true));
+    }
+    return snapshot.isLoaded()
+        ? Optional.empty()
+        : Optional.of(
+            step.send(new Effect.LoadSnapshot(step.id(), name)).waitFor(step.id(), ASK_AGAIN));
   }
 
   /** Takes back the flushes that a walk which did not come to its end has asked for. */

@@ -5,6 +5,7 @@ import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.RowKey;
 import io.refloat.coordinator.state.ShardState;
+import io.refloat.coordinator.state.TableState;
 import io.refloat.procedure.Lock;
 import io.refloat.procedure.Next;
 import io.refloat.procedure.Plan;
@@ -24,7 +25,7 @@ public record SplitShard(String table, RowKey key) implements Operation {
     return Plan.<ClusterState, ClusterChange, Effect>begin()
         .step("check", this::check, Step::done)
         .step("flush the parent", step -> ShardSteps.flush(step, parent(step)), this::reopen)
-        .step("close the parent", step -> ShardSteps.close(step, parent(step)), this::reopen)
+        .step("close the parent", step -> ShardPause.close(step, parent(step)), this::reopen)
         .commit("replace the parent by two children", this::replace)
         .then("open the children", step -> ShardSteps.open(step, children(step.state())));
   }
@@ -54,6 +55,11 @@ public record SplitShard(String table, RowKey key) implements Operation {
                     shardAt(state, key).range().start().equals(key),
                     Refusal.Kind.INVALID,
                     "a shard of '" + table + "' already starts at " + key));
+  }
+
+  @Override
+  public Optional<Footprint> footprint(ClusterState state) {
+    return Optional.of(Footprint.of(tableIn(state)).plus(TableState.weightOf(key), 0));
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.StagedLoad;
+import io.refloat.coordinator.state.TableSpace;
 import io.refloat.procedure.Lock;
 import io.refloat.procedure.Next;
 import io.refloat.procedure.Plan;
@@ -77,6 +78,7 @@ public record StageFiles(String table, int files, int percent) implements Refusa
                 state
                     .tableNamed(table)
                     .flatMap(it -> it.schema().settings().barToWrites(table))
+                    .or(() -> TableSpace.refusal(state, table, 0))
                     .map(why -> new Refusal(Refusal.Kind.INVALID, why)));
   }
 

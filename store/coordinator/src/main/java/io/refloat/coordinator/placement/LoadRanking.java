@@ -1,6 +1,5 @@
 package io.refloat.coordinator.placement;
 
-import com.google.common.collect.Comparators;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.IncarnationId;
 import io.refloat.coordinator.state.ShardId;
@@ -16,8 +15,8 @@ import java.util.PriorityQueue;
  * has to look at every shard.
  */
 public final class LoadRanking {
-  private static final int RANKED_SHARDS = 100;
-  private static final Comparator<ShardRate> BY_RATE =
+  static final int RANKED_SHARDS = 100;
+  static final Comparator<ShardRate> BY_RATE =
       Comparator.comparingInt(ShardRate::requestsPerSecond)
           .thenComparingLong(it -> it.shard.value());
 
@@ -30,23 +29,11 @@ public final class LoadRanking {
   private record ServerSummary(Map<TableId, Long> tables, List<ShardRate> busiestFirst) {}
 
   /** Replaces what is known of a server. */
-  public void report(
-      IncarnationId server, Map<ShardId, ReportedLoads.Load> shards, ClusterState state) {
+  void report(IncarnationId server, LoadReport report, ClusterState state) {
     forget(server);
-    List<ShardRate> busy =
-        shards.entrySet().stream()
-            .filter(it -> it.getValue().requestsPerSecond() > 0)
-            .map(it -> new ShardRate(it.getKey(), it.getValue().requestsPerSecond()))
-            .toList();
-    var byTable = new HashMap<TableId, Long>();
-    for (ShardRate rate : busy) {
-      state.findShard(rate.shard).ifPresent(it -> add(byTable, it.table(), rate.requestsPerSecond));
-    }
+    Map<TableId, Long> byTable = report.ratesOfTables(state);
     byTable.forEach((table, rate) -> add(tables, table, rate));
-    servers.put(
-        server,
-        new ServerSummary(
-            byTable, busy.stream().collect(Comparators.greatest(RANKED_SHARDS, BY_RATE))));
+    servers.put(server, new ServerSummary(byTable, report.busiestFirst()));
   }
 
   void forget(IncarnationId server) {

@@ -50,12 +50,27 @@ public final class PlacementGate {
     return isShut.getAsBoolean();
   }
 
+  /** Whether it is no candidate for being slow, which will not pass in a moment. */
+  public boolean isShunned(ServerState server) {
+    return detector.isSlow(server.incarnation());
+  }
+
+  /** Whether it is there, candidate or not, so that its shards will need no heirs. */
+  public boolean isPresent(ServerState server) {
+    return detector.isPresent(server.incarnation());
+  }
+
   /** The servers among which to place shards, or none if it is better to wait. */
   public List<ServerState> candidates(ClusterState state, long nowNanos) {
     List<ServerState> present =
         state.servers().latest().stream()
             .filter(server -> detector.isResponsive(server.incarnation()))
             .toList();
+    if (present.isEmpty()) {
+      // The shunned are better than none, and waiting for others to gather would take seconds.
+      present =
+          state.servers().latest().stream().filter(it -> isShunned(it) && isPresent(it)).toList();
+    }
     if (present.isEmpty()) {
       beginGathering(state);
     } else if (gathering) {

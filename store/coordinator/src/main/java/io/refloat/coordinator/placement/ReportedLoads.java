@@ -1,9 +1,10 @@
 package io.refloat.coordinator.placement;
 
+import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.IncarnationId;
 import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.ShardState;
-import java.util.Collections;
+import io.refloat.coordinator.state.TableId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +14,7 @@ public final class ReportedLoads {
   /** Below this many requests a second to the average shard, differences are noise. */
   private static final double LEAST_MEAN_RATE = 10;
 
-  private final Map<IncarnationId, Report> reports = new HashMap<>();
+  private final Map<IncarnationId, LoadReport> reports = new HashMap<>();
   private final Map<IncarnationId, Long> replaying = new HashMap<>();
   private final Map<IncarnationId, Long> logEnds = new HashMap<>();
   private final LoadRanking ranking = new LoadRanking();
@@ -24,24 +25,17 @@ public final class ReportedLoads {
     static final Load UNKNOWN = new Load(0, 0);
   }
 
-  private record Report(Map<ShardId, Load> shards, long total, long unflushedBytes) {}
-
-  /** Replaces what is known of a server by the load on each of its shards. */
-  public void report(IncarnationId server, Map<ShardId, Load> shards) {
+  /** Replaces what is known of a server, at a cost that does not grow with its shards. */
+  public void report(IncarnationId server, LoadReport report, ClusterState state) {
     forgetReport(server);
-    var report =
-        new Report(
-            shards,
-            shards.values().stream().mapToLong(Load::requestsPerSecond).sum(),
-            shards.values().stream().mapToLong(Load::unflushedBytes).sum());
     reports.put(server, report);
-    totalRate += report.total();
+    totalRate += report.totalRate();
+    ranking.report(server, report, state);
   }
 
-  /** The last report of a server, which nobody changes, so that any thread may read it. */
-  public Map<ShardId, Load> reportOf(IncarnationId server) {
-    Report report = reports.get(server);
-    return report == null ? Map.of() : Collections.unmodifiableMap(report.shards());
+  /** The last report of a server. Any thread may read it. */
+  public LoadReport reportOf(IncarnationId server) {
+    return reports.getOrDefault(server, LoadReport.NONE);
   }
 
   /** In proportion to each shard's part of its server's log. With no report all weigh the same. */
@@ -72,8 +66,8 @@ public final class ReportedLoads {
   }
 
   private void forgetReport(IncarnationId server) {
-    Report old = reports.remove(server);
-    totalRate -= old == null ? 0 : old.total();
+    totalRate -= reportOf(server).totalRate();
+    reports.remove(server);
   }
 
   /** Adds to the bytes of log that a server is replaying or, if negative, takes from them. */
@@ -88,8 +82,7 @@ public final class ReportedLoads {
   }
 
   public long rateOf(IncarnationId server) {
-    Report report = reports.get(server);
-    return report == null ? 0 : report.total();
+    return reportOf(server).totalRate();
   }
 
   /** What its last owner reported. */
@@ -104,13 +97,20 @@ public final class ReportedLoads {
 
   /** The same for all of its shards together. */
   public long unflushedBytesOf(IncarnationId server) {
-    Report report = reports.get(server);
-    return report == null ? 0 : report.unflushedBytes();
+    return reportOf(server).totalUnflushedBytes();
+  }
+
+  /** The same for each table, over all servers. It adds their reports up anew. */
+  public Map<TableId, Long> unflushedBytesOfTables() {
+    var sums = new HashMap<TableId, Long>();
+    for (LoadReport report : reports.values()) {
+      report.unflushedOfTables().forEach((table, bytes) -> sums.merge(table, bytes, Long::sum));
+    }
+    return sums;
   }
 
   private Load loadOf(IncarnationId server, ShardId shard) {
-    Report report = reports.get(server);
-    return report == null ? Load.UNKNOWN : report.shards().getOrDefault(shard, Load.UNKNOWN);
+    return reportOf(server).getOrDefault(shard, Load.UNKNOWN);
   }
 
   double meanRate(int shards) {

@@ -1,5 +1,10 @@
 package io.refloat.coordinator.placement;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Maps;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.IncarnationId;
 import io.refloat.coordinator.state.RecoveryState;
@@ -10,13 +15,15 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
 
 /**
  * One round of placing shards. The heaviest shard goes first, each to the server with the least
@@ -41,11 +48,21 @@ public final class ShardPlacement {
 
   private final ClusterState state;
   private final ReportedLoads loads;
+  private final Predicate<ServerState> survives;
   private final double meanRate;
   private final List<PlacementCandidate> candidates = new ArrayList<>();
 
-  /** A round among {@code servers}, of which there is at least one. */
-  public ShardPlacement(ClusterState state, ReportedLoads loads, List<ServerState> servers) {
+  /**
+   * A round among {@code servers}, of which there is at least one.
+   *
+   * @param survives whether one of the others is still there, and is only to get no shards
+   */
+  public ShardPlacement(
+      ClusterState state,
+      ReportedLoads loads,
+      List<ServerState> servers,
+      Predicate<ServerState> survives) {
+    this.survives = survives;
     this.state = state;
     this.loads = loads;
     this.meanRate = loads.meanRate(state.shards().size());
@@ -75,47 +92,74 @@ public final class ShardPlacement {
               _ -> new ArrayList<>())
           .add(shard);
     }
-    long orphans = Math.max(expectedOrphans(), 1);
-    boolean isColdStart = 2 * orphans > state.shards().size();
     var spread =
         new ShardSpread(
             this::weigh, (table, server) -> state.table(table).shardsOn(server), shunned);
-    byDeadOwner.forEach(
-        (dead, group) ->
-            spread.among(
-                isColdStart && !dead.equals(IncarnationId.NONE)
-                    ? withRoomFor(group.size(), dead)
-                    : lightest(heirsFor(dead, group.size(), orphans)),
-                group));
+    List<ShardState> others = byDeadOwner.remove(IncarnationId.NONE);
+    if (others != null) {
+      spread.among(candidates, others);
+    }
+    if (2 * expectedOrphans() > state.shards().size()) {
+      byDeadOwner.forEach((dead, group) -> spread.among(withRoomFor(group.size(), dead), group));
+    } else {
+      heirsOf(Maps.transformValues(byDeadOwner, List::size))
+          .forEach((dead, heirs) -> spread.among(heirs, requireNonNull(byDeadOwner.get(dead))));
+    }
     return givenTo(candidates);
   }
 
-  /**
-   * Gives each of some servers, which may be dead, heirs of its own among the others. All heirs get
-   * about as many, since the one with the most sets the blackout.
-   */
+  /** The first half of {@link #place}, for servers that may be dead. Any thread can do the rest. */
   public Map<IncarnationId, Heirs> chooseHeirs(List<IncarnationId> owners) {
     var chosen = new LinkedHashMap<IncarnationId, Heirs>();
-    candidates.sort(
-        Comparator.comparingLong(
-                (PlacementCandidate it) -> loads.bytesBeingReplayed(it.server.incarnation()))
-            .thenComparingDouble(it -> it.weight));
+    heirsOf(Maps.toMap(owners, it -> state.shardsOn(it).size()))
+        .forEach(
+            (owner, heirs) ->
+                chosen.put(
+                    owner,
+                    new Heirs(
+                        heirs.stream().map(it -> it.server).toList(),
+                        spreadOfOrphans(loads.reportOf(owner)))));
+    return chosen;
+  }
+
+  /**
+   * If each dead server of a rack spread its shards over all survivors, every shard would need a
+   * call and a record of its own, and every heir would look through every log. So each takes heirs
+   * of its own, in proportion to its share of the orphans. All heirs then get about as many, since
+   * the one with the most sets the blackout.
+   */
+  private Map<IncarnationId, List<PlacementCandidate>> heirsOf(
+      Map<IncarnationId, Integer> orphans) {
+    var counts = new LinkedHashMap<IncarnationId, Integer>();
     double heirsPerOrphan = (double) candidates.size() / Math.max(expectedOrphans(), 1);
     double due = 0;
     int taken = 0;
-    for (IncarnationId owner : owners) {
-      due += Math.min(heirsPerOrphan * state.shardsOn(owner).size(), MOST_HEIRS_OF_A_SHORT_TAIL);
+    for (var owner : orphans.entrySet()) {
+      due += Math.min(heirsPerOrphan * owner.getValue(), (double) mostHeirsOf(owner.getKey()));
       int count =
           candidates.size() < FEWEST_TO_DIVIDE
               ? candidates.size()
               : Math.clamp(Math.round(due) - taken, 1, candidates.size());
-      var heirs = new ArrayList<ServerState>();
-      while (heirs.size() < count) {
-        heirs.add(candidates.get(taken++ % candidates.size()).server);
-      }
-      chosen.put(owner, new Heirs(heirs, spreadOfOrphans(loads.reportOf(owner))));
+      counts.put(owner.getKey(), count);
+      taken += count;
     }
-    return chosen;
+    Iterator<PlacementCandidate> next = Iterators.cycle(leastBusy(taken));
+    var heirs = new LinkedHashMap<IncarnationId, List<PlacementCandidate>>();
+    counts.forEach(
+        (owner, count) -> heirs.put(owner, ImmutableList.copyOf(Iterators.limit(next, count))));
+    return heirs;
+  }
+
+  /** Rack by rack, so that one call to a rack reaches all the heirs of a dead server. */
+  private List<PlacementCandidate> leastBusy(int count) {
+    return candidates.stream()
+        .sorted(
+            Comparator.comparingLong(
+                    (PlacementCandidate it) -> loads.bytesBeingReplayed(it.server.incarnation()))
+                .thenComparingDouble(it -> it.weight))
+        .limit(count)
+        .sorted(Comparator.comparing(it -> it.server.rack()))
+        .toList();
   }
 
   private ShardSpread spreadOfOrphans(Map<ShardId, ReportedLoads.Load> report) {
@@ -139,24 +183,11 @@ public final class ShardPlacement {
     return placed;
   }
 
-  /**
-   * If each dead server of a rack spread its shards over all survivors, every shard would need a
-   * call and a record of its own, and every heir would look through every log. So each takes
-   * survivors in proportion to its share of the orphans.
-   */
-  private long heirsFor(IncarnationId dead, int shards, long allOrphans) {
-    if (dead.equals(IncarnationId.NONE)) {
-      return candidates.size();
-    }
-    long share = Math.ceilDiv((long) candidates.size() * shards, allOrphans);
-    return Math.min(share, mostHeirsOf(dead));
-  }
-
   private long mostHeirsOf(IncarnationId dead) {
     return state
         .deadLog(dead)
         .map(log -> Math.max(MOST_HEIRS_OF_A_SHORT_TAIL, log.tailBytes() / TAIL_BYTES_PER_HEIR))
-        .orElse(Long.MAX_VALUE);
+        .orElse((long) MOST_HEIRS_OF_A_SHORT_TAIL);
   }
 
   /**
@@ -188,19 +219,13 @@ public final class ShardPlacement {
             .filter(recovery -> recovery.stage() != RecoveryState.Stage.ENDED)
             .mapToLong(recovery -> recovery.orphans().size())
             .sum();
-    long onTheLiving = shardsOn(state.servers().latest().stream().filter(it -> !it.isDead()));
-    return orphans + onTheLiving - shardsOn(candidates.stream().map(it -> it.server));
-  }
-
-  private long shardsOn(Stream<ServerState> servers) {
-    return servers.mapToLong(server -> state.shardsOn(server.incarnation()).size()).sum();
-  }
-
-  private List<PlacementCandidate> lightest(long count) {
-    return candidates.stream()
-        .sorted(Comparator.comparingDouble(candidate -> candidate.weight))
-        .limit(count)
-        .toList();
+    Set<IncarnationId> heirs =
+        candidates.stream().map(it -> it.server.incarnation()).collect(Collectors.toSet());
+    return orphans
+        + state.servers().latest().stream()
+            .filter(it -> !it.isDead() && !heirs.contains(it.incarnation()) && !survives.test(it))
+            .mapToLong(it -> state.shardsOn(it.incarnation()).size())
+            .sum();
   }
 
   private double weigh(ShardState shard) {

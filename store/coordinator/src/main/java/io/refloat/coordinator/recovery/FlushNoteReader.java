@@ -7,6 +7,7 @@ import io.refloat.coordinator.core.Term;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.IncarnationId;
+import io.refloat.coordinator.state.LoggedState;
 import io.refloat.procedure.Transaction;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.control.RecordFilesRequest;
@@ -26,7 +27,7 @@ import org.slf4j.LoggerFactory;
  *
  * @param passOverLost whether an operator has given up the notes that storage has lost
  * @param trouble hears why, each time that a note cannot be read
- * @param then is run once all is recorded
+ * @param then is run once all is recorded. With nothing to record, it may be ahead of the state
  */
 record FlushNoteReader(
     Term term,
@@ -48,22 +49,27 @@ record FlushNoteReader(
    * usual case, and saves the blackout a call to the catalog.
    */
   static boolean isNeeded(FencedLog fenced, IncarnationId server, ClusterState state) {
-    return fenced.spans().isEmpty()
-        || fenced.spans().getFirst().first() > state.manifests().tailEntryOf(server);
+    long first = fenced.spans().isEmpty() ? fenced.end() : fenced.spans().getFirst().first();
+    return fenced.end() == 0 || first > state.manifests().tailEntryOf(server);
   }
 
   private void read(Transaction<ClusterState, ClusterChange, Effect> transaction, int attempt) {
-    if (transaction.state().shardsOn(server).isEmpty()) {
+    ClusterState state = transaction.state();
+    if (state.shardsOn(server).isEmpty()
+        && new LoggedState(state, transaction.unapplied()).showsShardsOn(server)) {
       then.accept(transaction);
       return;
     }
-    term.inBackground(
+    term.inBackgroundThenAhead(
         "read a flush note",
         this::readNewest,
-        (later, answer) -> {
+        (ahead, answer) -> {
           switch (answer) {
-            case CallResult.Replied(List<FileReport> reports) -> record(later, reports, attempt);
-            case CallResult.Failed(Throwable cause) -> retry(later, cause, attempt);
+            case CallResult.Replied(List<FileReport> none) when none.isEmpty() ->
+                then.accept(ahead);
+            case CallResult.Replied(List<FileReport> reports) ->
+                term.engine().post(inTurn -> record(inTurn, reports, attempt));
+            case CallResult.Failed(Throwable cause) -> retry(ahead, cause, attempt);
           }
         });
   }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.state.Assignment;
 import io.refloat.coordinator.state.AssignmentEpoch;
+import io.refloat.coordinator.state.CheckpointRef;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.IncarnationId;
@@ -12,36 +13,51 @@ import io.refloat.coordinator.state.ShardState;
 import io.refloat.procedure.Transaction;
 import io.refloat.protocol.Limits;
 import io.refloat.protocol.control.ClosedEpoch;
+import io.refloat.protocol.control.ClosingCheckpoint;
 import io.refloat.protocol.control.FileChange;
 import java.util.Optional;
 
-/** A server's word that it has closed a shard, with the edits that are in none of its files. */
-public record HandoverReport(ShardId shard, AssignmentEpoch epoch, ByteString edits) {
-  public HandoverReport {
-    if (edits.size() > Limits.MAX_HANDOVER_BYTES) {
-      throw new IllegalArgumentException(
-          "a shard hands over at most " + Limits.MAX_HANDOVER_BYTES + " bytes");
-    }
-  }
-
+/**
+ * A server's word that it has closed a shard.
+ *
+ * @param lastEdits what records the close with the edits that are in none of its files, if any
+ */
+public record HandoverReport(
+    ShardId shard, AssignmentEpoch epoch, Optional<ClusterChange> lastEdits) {
   /** Of a shard whose files have all of its edits. */
   public static HandoverReport of(ClosedEpoch message) {
     return new HandoverReport(
         new ShardId(message.getShardId()),
         new AssignmentEpoch(message.getEpoch()),
-        ByteString.EMPTY);
+        Optional.empty());
   }
 
   /** Empty if the message is a {@link FileReport}. */
   public static Optional<HandoverReport> of(FileChange message) {
-    return Optional.of(message)
-        .filter(it -> !it.getLastEdits().isEmpty())
-        .map(
-            it ->
-                new HandoverReport(
-                    new ShardId(it.getShardId()),
-                    new AssignmentEpoch(it.getEpoch()),
-                    it.getLastEdits()));
+    ByteString edits = message.getLastEdits();
+    if (edits.isEmpty()) {
+      return Optional.empty();
+    }
+    if (edits.size() > Limits.MAX_HANDOVER_BYTES) {
+      throw new IllegalArgumentException(
+          "a shard hands over at most " + Limits.MAX_HANDOVER_BYTES + " bytes");
+    }
+    var shard = new ShardId(message.getShardId());
+    return Optional.of(
+        new HandoverReport(
+            shard,
+            new AssignmentEpoch(message.getEpoch()),
+            Optional.of(new ClusterChange.ShardHandedOver(shard, edits))));
+  }
+
+  public static HandoverReport of(
+      ClosingCheckpoint.Part part, IncarnationId id, CheckpointRef.Place place) {
+    var shard = new ShardId(part.getShardId());
+    long bytes = Math.clamp(part.getBytes(), 0, place.offset());
+    return new HandoverReport(
+        shard,
+        new AssignmentEpoch(part.getEpoch()),
+        Optional.of(new ClusterChange.ShardCheckpointed(shard, id, place, bytes)));
   }
 
   /**
@@ -61,7 +77,7 @@ public record HandoverReport(ShardId shard, AssignmentEpoch epoch, ByteString ed
     boolean isWanted =
         held.get().phase() == Assignment.Phase.CLOSING && held.get().server().equals(server);
     if (isWanted) {
-      transaction.change(new ClusterChange.ShardHandedOver(shard, edits));
+      transaction.change(lastEdits.orElseThrow());
     }
     return isWanted;
   }

@@ -1,6 +1,5 @@
 package io.refloat.coordinator.recovery;
 
-import com.google.protobuf.ByteString;
 import io.refloat.coordinator.core.CallResult;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.core.StateWire;
@@ -9,6 +8,7 @@ import io.refloat.coordinator.detection.Evictions;
 import io.refloat.coordinator.operations.DropTable;
 import io.refloat.coordinator.operations.Operation;
 import io.refloat.coordinator.state.Assignment.Phase;
+import io.refloat.coordinator.state.AssignmentEpoch;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterChange.Advance;
 import io.refloat.coordinator.state.ClusterState;
@@ -17,15 +17,21 @@ import io.refloat.coordinator.state.ServerState;
 import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.ShardState;
 import io.refloat.coordinator.state.TargetState;
+import io.refloat.coordinator.waves.Letter;
+import io.refloat.coordinator.waves.WaveSender;
 import io.refloat.procedure.ProcedureId;
 import io.refloat.procedure.ProcedureStatus;
 import io.refloat.procedure.Transaction;
 import io.refloat.protocol.OpenSources;
-import io.refloat.protocol.control.CommandReply;
+import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.control.CommandRequest;
-import io.refloat.protocol.control.HostingGrpc;
+import io.refloat.protocol.control.HeartbeatRequest;
 import io.refloat.protocol.control.OpenedEpoch;
+import io.refloat.protocol.wave.Answer;
+import io.refloat.protocol.wave.Notice;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -34,6 +40,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Makes up for opens and closes that servers have obeyed, and whose records the procedure log has
@@ -46,16 +55,26 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class LostAssignments {
   private final Term term;
+  private final WaveSender waves;
+  private final Consumer<IncarnationId> onAnswer;
   private final StrayOpens strays;
   private final DeniedShards denied;
   private final Set<IncarnationId> unheard = new HashSet<>();
   private final CompletableFuture<Boolean> rollCall = new CompletableFuture<>();
+
+  /** The inherited servers that have not said that they have repeated everything. */
+  private final Set<IncarnationId> owing = new HashSet<>();
 
   /** Whether each has been adopted. */
   private final TreeMap<Long, Boolean> lostEpochs = new TreeMap<>();
 
   /** They are kept back, since the rows may have gone to the children of a lost split or merge. */
   private final Map<ShardId, HandoverReport> lostCloses = new LinkedHashMap<>();
+
+  /**
+   * The parents of lost splits and merges. Their children have no epoch to compare an open with.
+   */
+  private final Map<AssignmentEpoch, ShardState> lostParents = new HashMap<>();
 
   /** Discards for a drop that is lost, and cannot be repeated yet. */
   private final Map<ShardId, HandoverReport> lostDrops = new LinkedHashMap<>();
@@ -68,10 +87,17 @@ public final class LostAssignments {
   private long lastInheritedTable;
   private boolean isMending;
 
+  /** Whether an earlier term kept closes back, for a later owner who may have died since. */
+  private boolean inheritsCloses;
+
   /** The last epoch that was given out by a record which is in the log. */
   private long givenThrough;
 
-  public LostAssignments(Term term, Evictions evictions) {
+  /** {@code onAnswer} hears of each server that answers the roll call. */
+  public LostAssignments(
+      Term term, Evictions evictions, WaveSender waves, Consumer<IncarnationId> onAnswer) {
+    this.onAnswer = onAnswer;
+    this.waves = waves;
     this.strays = new StrayOpens(term, evictions);
     this.denied = new DeniedShards(term, evictions);
     this.term = term;
@@ -87,27 +113,31 @@ public final class LostAssignments {
         inheritedFlushes.add(request);
       }
     }
+    var questions = new ArrayList<Letter>();
     for (ServerState server : state.servers().latest()) {
       if (server.stage() == ServerState.Stage.LIVE) {
         unheard.add(server.incarnation());
+        owing.add(server.incarnation());
         denied.inherit(server.incarnation());
-        ask(server);
+        questions.add(questionTo(server));
       }
     }
+    term.environment().start("roll-call", () -> waves.send(questions));
     endRollCallIfDue(state);
   }
 
-  private void ask(ServerState server) {
-    term.call(
-        server,
-        HostingGrpc.getCommandMethod(),
-        CommandRequest.newBuilder().setTo(term.addressee(server.incarnation())).build(),
-        term.timeouts().call(),
+  private Letter questionTo(ServerState server) {
+    var request = CommandRequest.newBuilder().setTo(term.addressee(server.incarnation()));
+    var letter = new Letter(server, Notice.getDefaultInstance(), Letter.noticeOf(request));
+    term.whenAnswered(
+        letter.answer(),
         (transaction, answer) -> {
-          if (answer instanceof CallResult.Replied(CommandReply reply)) {
-            heard(transaction, server.incarnation(), reply.getHighestEpoch());
+          if (answer instanceof CallResult.Replied(Answer reply)) {
+            onAnswer.accept(server.incarnation());
+            heard(transaction, server.incarnation(), reply.getCommand().getHighestEpoch());
           }
         });
+    return letter;
   }
 
   /** Completes once every server has told of its highest epoch, or has had the time to. */
@@ -120,7 +150,25 @@ public final class LostAssignments {
     return !rollCall.isDone() || isMending || strays.areBeingFenced();
   }
 
+  /** Whether an open that is lost may still be adopted. */
+  public boolean mayAdopt(ClusterState state) {
+    return isMending || owing.stream().anyMatch(state.servers()::isLiving);
+  }
+
   public void heard(
+      Transaction<ClusterState, ClusterChange, Effect> transaction,
+      IncarnationId server,
+      HeartbeatRequest heartbeat) {
+    if (owing.contains(server)) {
+      inheritsCloses |= heartbeat.getHadClosesKeptBack();
+      if (!heartbeat.getOwesReports()) {
+        owing.remove(server);
+      }
+    }
+    heard(transaction, server, heartbeat.getHighestEpoch());
+  }
+
+  private void heard(
       Transaction<ClusterState, ClusterChange, Effect> transaction,
       IncarnationId server,
       long highestEpoch) {
@@ -141,13 +189,40 @@ public final class LostAssignments {
       return;
     }
     beginMending(state);
-    // The word that it has closed follows its handover.
+    // The word that it has closed follows its handover, unless a takeover came between them.
     lostCloses.merge(
-        close.shard(), close, (old, next) -> old.epoch().equals(next.epoch()) ? old : next);
+        close.shard(),
+        close,
+        (old, next) -> old.epoch().equals(next.epoch()) && next.lastEdits().isEmpty() ? old : next);
     if (shard.phase() == Phase.OPENING) {
       // It has served, and the operation that waits for that must let go of its locks.
       transaction.change(new ClusterChange.ShardsAdvanced(Advance.OPENED, List.of(shard.id())));
     }
+  }
+
+  /** The epochs whose closes the server has repeated, and which no record has. */
+  public List<Long> keptBackOn(ClusterState state, IncarnationId server) {
+    return Stream.concat(lostCloses.values().stream(), lostDrops.values().stream())
+        .filter(
+            close -> stillOpen(state, close).filter(it -> it.server().equals(server)).isPresent())
+        .map(close -> close.epoch().value())
+        .toList();
+  }
+
+  /** The files with the last edits of lost closes, and of those that have yet to be repeated. */
+  public Predicate<String> awaitedFiles(ClusterState state) {
+    var paths = new HashSet<String>();
+    for (HandoverReport close : lostCloses.values()) {
+      if (close.lastEdits().orElse(null) instanceof ClusterChange.ShardCheckpointed edits) {
+        paths.add(edits.path());
+      }
+    }
+    return path ->
+        paths.contains(path)
+            || StorageLayout.numberIn(StorageLayout.AHEAD_FILES, path).stream()
+                .filter(StorageLayout::isClosingCheckpoint)
+                .mapToObj(id -> new IncarnationId(StorageLayout.writerOf(id)))
+                .anyMatch(writer -> owing.contains(writer) && state.servers().isLiving(writer));
   }
 
   /**
@@ -161,9 +236,21 @@ public final class LostAssignments {
             .findShard(close.shard())
             .filter(it -> it.epoch().equals(close.epoch()))
             .ifPresent(it -> close(transaction, it));
-        lostCloses.remove(close.shard());
+        if (!hasUnflushedEdits(state, close)) {
+          lostCloses.remove(close.shard());
+        }
       }
     }
+  }
+
+  /** If its server has died, the state has them in that log, but the next owner reads the close. */
+  private static boolean hasUnflushedEdits(ClusterState state, HandoverReport close) {
+    return state.findShard(close.shard()).stream()
+        .anyMatch(
+            shard ->
+                shard.phase() == Phase.RECOVERING
+                    || shard.contents().bequests().stream()
+                        .anyMatch(it -> it.epoch().equals(close.epoch())));
   }
 
   /** Drops a table again if the server has discarded a shard of it for a drop that is lost. */
@@ -201,6 +288,10 @@ public final class LostAssignments {
       IncarnationId server,
       OpenedEpoch open) {
     noteIfLost(transaction, open.getEpoch());
+    if (!lostEpochs.containsKey(open.getEpoch()) && isAheadOf(transaction.state(), open)) {
+      beginMending(transaction.state());
+      lostEpochs.put(open.getEpoch(), false);
+    }
     if (!isMending || lostEpochs.getOrDefault(open.getEpoch(), true)) {
       return true;
     }
@@ -215,6 +306,23 @@ public final class LostAssignments {
     lostEpochs.put(open.getEpoch(), true);
     progressNanos = term.nanos();
     return true;
+  }
+
+  /** The epoch alone does not show that it is lost, if an earlier term has adopted a later one. */
+  private boolean isAheadOf(ClusterState state, OpenedEpoch open) {
+    Stream<ShardState> parents =
+        lostParents.values().stream()
+            .filter(it -> it.table().value() == open.getTableId())
+            .filter(it -> it.range().clippedTo(StateWire.range(open.getRange())).isPresent());
+    return state
+            .findShard(new ShardId(open.getShardId()))
+            .filter(it -> it.epoch().value() == open.getEpoch())
+            .isEmpty()
+        && Stream.concat(LostReshaping.shardsUnder(open, state).stream(), parents)
+            .anyMatch(
+                it ->
+                    !it.epoch().equals(AssignmentEpoch.NONE)
+                        && it.epoch().value() < open.getEpoch());
   }
 
   private boolean adopt(
@@ -272,7 +380,7 @@ public final class LostAssignments {
     if (!lostEpochs.isEmpty() && lostEpochs.lastKey() > state.counters().epoch()) {
       transaction.change(new ClusterChange.LastEpochSet(lostEpochs.lastKey()));
     }
-    if (!lostEpochs.containsValue(false) && unheard.isEmpty()) {
+    if (!lostEpochs.containsValue(false) && unheard.isEmpty() && !inheritsCloses) {
       lostCloses
           .values()
           .forEach(it -> stillOpen(state, it).ifPresent(shard -> close(transaction, shard)));
@@ -311,6 +419,7 @@ public final class LostAssignments {
       Transaction<ClusterState, ClusterChange, Effect> transaction,
       LostReshaping lost,
       OpenedEpoch child) {
+    lost.parents().forEach(it -> lostParents.put(it.epoch(), it));
     ShardState whole =
         lost.parents().stream().map(this::onceClosed).reduce(ShardState::followedBy).orElseThrow();
     if (!lost.parents().stream().allMatch(this::hasLetGo)
@@ -374,20 +483,18 @@ public final class LostAssignments {
     if (shard.phase() != Phase.CLOSING) {
       transaction.change(new ClusterChange.ShardsAdvanced(Advance.CLOSING, List.of(shard.id())));
     }
-    ByteString edits = lastEditsOf(shard);
     transaction.change(
-        edits.isEmpty()
-            ? new ClusterChange.ShardsAdvanced(Advance.CLOSED, List.of(shard.id()))
-            : new ClusterChange.ShardHandedOver(shard.id(), edits));
+        lastEditsOf(shard)
+            .orElse(new ClusterChange.ShardsAdvanced(Advance.CLOSED, List.of(shard.id()))));
   }
 
-  private ByteString lastEditsOf(ShardState shard) {
+  private Optional<ClusterChange> lastEditsOf(ShardState shard) {
     HandoverReport close = lostCloses.get(shard.id());
     return close != null
             && close.epoch().equals(shard.epoch())
             && shard.assignment().hasLivingOwner()
-        ? close.edits()
-        : ByteString.EMPTY;
+        ? close.lastEdits()
+        : Optional.empty();
   }
 
   private static Optional<ShardState> stillOpen(ClusterState state, HandoverReport close) {

@@ -4,12 +4,12 @@ import io.refloat.coordinator.assignment.Reassigner;
 import io.refloat.coordinator.core.CallResult;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.core.Term;
+import io.refloat.coordinator.detection.FencePreparer;
 import io.refloat.coordinator.placement.ReportedLoads;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.IncarnationId;
 import io.refloat.coordinator.state.LoggedState;
-import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.TargetState;
 import io.refloat.environment.Backoff;
 import io.refloat.procedure.Transaction;
@@ -26,7 +26,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,11 +39,18 @@ public final class WalFencer {
   private final Reassigner reassigner;
   private final ReportedLoads loads;
   private final ReceiptChecker receipts;
+  private final FencePreparer ahead;
   private final Set<IncarnationId> fencing = new HashSet<>();
   private final Map<IncarnationId, String> troubles = new ConcurrentHashMap<>();
   private final Set<Effect.SalvageLog> salvaging = ConcurrentHashMap.newKeySet();
 
-  public WalFencer(Term term, Reassigner reassigner, ReportedLoads loads, ReceiptChecker receipts) {
+  public WalFencer(
+      Term term,
+      Reassigner reassigner,
+      ReportedLoads loads,
+      ReceiptChecker receipts,
+      FencePreparer ahead) {
+    this.ahead = ahead;
     this.receipts = receipts;
     this.term = term;
     this.reassigner = reassigner;
@@ -129,7 +135,9 @@ public final class WalFencer {
       Effect.SalvageLog order,
       FencedLog left) {
     salvaging.remove(order);
-    bequeath(transaction, order.server(), left::spans);
+    if (endFencing(transaction, order.server())) {
+      reassigner.bequeath(transaction, order.server(), left.spans());
+    }
     transaction.change(
         new ClusterChange.LogSalvaged(
             order.server(),
@@ -164,7 +172,7 @@ public final class WalFencer {
     var path = new StoragePath(StorageLayout.serverLog(server.value()));
     term.inBackgroundThenAhead(
         "fence " + path,
-        () -> mustExist ? term.storage().fenceExistingLog(path) : term.storage().fenceLog(path),
+        () -> fenceInStorage(path, mustExist),
         (next, answer) -> {
           switch (answer) {
             case CallResult.Replied(FencedLog fenced) -> {
@@ -179,7 +187,16 @@ public final class WalFencer {
         });
   }
 
-  /** Follows the plan ahead of the state if nothing is unusual, and otherwise takes its turn. */
+  /** Blocks. */
+  private FencedLog fenceInStorage(StoragePath path, boolean mustExist) {
+    Optional<FencedLog> atTheVerdict = ahead.awaitFence(path);
+    if (atTheVerdict.isPresent()) {
+      return atTheVerdict.get();
+    }
+    return mustExist ? term.storage().fenceExistingLog(path) : term.storage().fenceLog(path);
+  }
+
+  /** Hands the log on, after any flushes that its server has only noted. */
   private void reassign(
       Transaction<ClusterState, ClusterChange, Effect> transaction,
       IncarnationId server,
@@ -189,27 +206,30 @@ public final class WalFencer {
       boolean matters = holdsWantedEdits(transaction.state(), server);
       receipts.fenced(transaction, server, matters ? fenced.end() : Long.MAX_VALUE);
     }
-    Consumer<Transaction<ClusterState, ClusterChange, Effect>> inTurn =
-        it -> fenced(it, server, fenced);
+    Consumer<Transaction<ClusterState, ClusterChange, Effect>> handOn =
+        it -> handOn(it, server, fenced);
     if (FlushNoteReader.isNeeded(fenced, server, transaction.state())) {
-      var notes =
-          new FlushNoteReader(term, server, false, why -> troubles.put(server, why), inTurn);
-      term.engine().post(notes::start);
-    } else if (!isBeingSalvaged(server)
-        && loads.logEndOf(server) <= fenced.end()
-        && reassigner.reassign(transaction, server, fenced.spans())) {
-      fencing.remove(server);
+      new FlushNoteReader(term, server, false, why -> troubles.put(server, why), handOn)
+          .start(transaction);
     } else {
-      term.engine().post(inTurn);
+      handOn.accept(transaction);
     }
   }
 
-  private void fenced(
+  /** It may be ahead of the state, and takes its turn if that lacks a change to the orphans. */
+  private void handOn(
       Transaction<ClusterState, ClusterChange, Effect> transaction,
       IncarnationId server,
       FencedLog fenced) {
-    if (!isBeingSalvaged(server)) {
-      bequeath(transaction, server, () -> spansOwed(server, fenced));
+    if (isBeingSalvaged(server)) {
+      return;
+    }
+    if (!new LoggedState(transaction.state(), transaction.unapplied()).showsShardsOn(server)) {
+      term.engine().post(it -> handOn(it, server, fenced));
+      return;
+    }
+    if (endFencing(transaction, server)) {
+      reassigner.reassign(transaction, server, spansOwed(server, fenced));
     }
   }
 
@@ -267,20 +287,11 @@ public final class WalFencer {
     return Stream.concat(fenced.spans().stream(), Stream.of(lost)).toList();
   }
 
-  private void bequeath(
-      Transaction<ClusterState, ClusterChange, Effect> transaction,
-      IncarnationId server,
-      Supplier<List<Span>> spans) {
+  /** Returns whether the log is still to be bequeathed. */
+  private boolean endFencing(
+      Transaction<ClusterState, ClusterChange, Effect> transaction, IncarnationId server) {
     troubles.remove(server);
     fencing.remove(server);
-    if (!needsFence(transaction, server)) {
-      return;
-    }
-    List<ShardId> orphans =
-        transaction.state().servers().recoveryOf(server).orElseThrow().orphans();
-
-    List<Long> weights = ReportedLoads.sharesOfLog(loads.reportOf(server), orphans);
-    transaction.change(
-        new ClusterChange.LogBequeathed(server, spans.get(), weights, transaction.wallMicros()));
+    return needsFence(transaction, server);
   }
 }

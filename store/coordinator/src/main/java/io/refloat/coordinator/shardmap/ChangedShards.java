@@ -2,6 +2,7 @@ package io.refloat.coordinator.shardmap;
 
 import com.google.common.collect.Iterables;
 import io.refloat.coordinator.core.StateWire;
+import io.refloat.coordinator.state.Assignment.Phase;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.IdCounters;
 import io.refloat.coordinator.state.IncarnationId;
@@ -12,6 +13,7 @@ import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.ShardState;
 import io.refloat.coordinator.state.TableDescriptor;
 import io.refloat.coordinator.state.TableState;
+import io.refloat.protocol.table.TableSchema;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -19,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 
 /**
  * The shards of one table that have changed since some version of its map. The core's thread only
@@ -78,6 +81,20 @@ final class ChangedShards {
 
   long version() {
     return version;
+  }
+
+  /**
+   * Whether all that has happened is that shards have been given these epochs, or opened at them.
+   */
+  boolean onlyOpens(LongPredicate epochs, TableSchema known) {
+    return idsHold
+        && !shards.isEmpty()
+        && shards.stream()
+            .allMatch(
+                it ->
+                    (it.phase() == Phase.OPENING || it.phase() == Phase.OPEN)
+                        && epochs.test(it.epoch().value()))
+        && StateWire.schemaToServe(schema).equals(known);
   }
 
   List<MapEntry> entries() {

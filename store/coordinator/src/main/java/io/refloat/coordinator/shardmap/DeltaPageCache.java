@@ -40,8 +40,10 @@ final class DeltaPageCache {
     return reply.build();
   }
 
-  Optional<WatchMapReply> resume(Bookmark from, boolean columns) {
+  /** A ticket is good only for its own table, since the caller may have no grant on another. */
+  Optional<WatchMapReply> resume(String table, Bookmark from, boolean columns) {
     return newsAt(from)
+        .filter(news -> news.schema().getName().equals(table))
         .map(
             news -> {
               WatchMapReply.Builder reply = news.replyFrom(from.getPage(), columns);

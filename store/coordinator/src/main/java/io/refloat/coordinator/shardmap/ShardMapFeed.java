@@ -13,6 +13,8 @@ import io.refloat.procedure.Engine;
 import io.refloat.protocol.admin.WatchMapReply;
 import io.refloat.protocol.admin.WatchMapRequest;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -27,6 +29,11 @@ import java.util.concurrent.ExecutionException;
 final class ShardMapFeed {
   private static final Duration KEPT_UNASKED = Duration.ofSeconds(10);
   private static final Duration LONGEST_WAIT_FOR_HEIRS = Timeouts.DEFAULT.late().dividedBy(2);
+  private static final Duration HEIRS_HOLD = Timeouts.DEFAULT.silence();
+
+  /** For other news, which does not wait. */
+  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(50);
+
   private static final int MOST_WAITING = 100_000;
 
   /** A reply is encoded by the thread that completes it, in some tens of microseconds. */
@@ -42,6 +49,9 @@ final class ShardMapFeed {
   private final RecentDeltas recent;
   private final HeirHints hints = new HeirHints();
   private final Set<Follower> waiting = new LinkedHashSet<>();
+  private final List<List<MapEntry>> hinted = new ArrayList<>();
+  private long hintedNanos;
+  private boolean hasFollowersWithoutHints;
   private long reachedVersion;
   private long askedNanos;
   private boolean ended;
@@ -92,6 +102,8 @@ final class ShardMapFeed {
     long lastEpoch = heirs.stream().mapToLong(MapEntry::epoch).max().orElse(0);
     synchronized (this) {
       hints.add(number, lastEpoch, page);
+      hinted.add(heirs);
+      hintedNanos = environment.nanos();
     }
     wakeFollowers();
   }
@@ -104,8 +116,12 @@ final class ShardMapFeed {
         if (changes.isEmpty()) {
           return;
         }
-        publish(changes.get().pack(newest().counters().shard()));
-        environment.sleep(pace.rest());
+        if (canWait(changes.get())) {
+          environment.sleep(BETWEEN_LOOKS);
+        } else {
+          publish(changes.get().pack(newest().counters().shard()));
+          environment.sleep(pace.rest());
+        }
       }
     } catch (ExecutionException _) {
       // The term is over or the core is overloaded, as each follower will be told when it asks.
@@ -164,6 +180,25 @@ final class ShardMapFeed {
     return ChangedShards.serving(state, name).filter(table -> table.id().value() == tableId);
   }
 
+  /**
+   * A follower that has the hints knows where to go, and heirs hold its requests while they open. A
+   * round for each heir that reports would cost every follower a call, in the midst of the
+   * blackout.
+   */
+  private boolean canWait(ChangedShards changes) {
+    List<List<MapEntry>> heirs;
+    synchronized (this) {
+      if (hasFollowersWithoutHints || environment.since(hintedNanos).compareTo(HEIRS_HOLD) > 0) {
+        hinted.clear();
+        return false;
+      }
+      heirs = List.copyOf(hinted);
+    }
+    var epochs = new HashSet<Long>();
+    heirs.forEach(some -> some.forEach(it -> epochs.add(it.epoch())));
+    return changes.onlyOpens(epochs::contains, newest().schema());
+  }
+
   private void publish(ShardMapDelta round) {
     if (round.version() != round.since()) {
       synchronized (this) {
@@ -197,6 +232,7 @@ final class ShardMapFeed {
     Optional<WatchMapReply> hint = Optional.empty();
     synchronized (this) {
       askedNanos = environment.nanos();
+      hasFollowersWithoutHints |= !follower.request().getAcceptsColumns();
       long newest = recent.newest().version();
       if (!ended && known >= recent.oldestVersion() && known < newest) {
         missed = Optional.of(recent.after(known));

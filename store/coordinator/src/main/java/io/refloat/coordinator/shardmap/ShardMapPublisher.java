@@ -116,7 +116,8 @@ public final class ShardMapPublisher {
   /** Answers when there is news, or with none once {@code until} is complete. */
   public CompletableFuture<WatchMapReply> watch(
       WatchMapRequest request, CompletableFuture<?> until) {
-    Optional<WatchMapReply> nextPage = cache.resume(request.getFrom(), request.getAcceptsColumns());
+    Optional<WatchMapReply> nextPage =
+        cache.resume(request.getTable(), request.getFrom(), request.getAcceptsColumns());
     if (nextPage.isPresent()) {
       downloads.goesOn(request.getFrom().getDownload(), !nextPage.get().hasRest());
       return completedFuture(nextPage.get());

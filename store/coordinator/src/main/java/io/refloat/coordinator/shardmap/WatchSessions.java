@@ -36,7 +36,10 @@ public final class WatchSessions {
   /** For each unit of the capacity: a sixteenth of the heap in all. */
   private static final long UNSENT_BYTES_PER_WATCH = 128;
 
-  /** Answers one watch when there is news, or with none once {@code until} is complete. */
+  /**
+   * Answers one watch when there is news, or with none once {@code until} is complete. It is called
+   * on the thread that was handed the call.
+   */
   public interface Source {
     CompletableFuture<WatchMapReply> watch(WatchMapRequest request, CompletableFuture<?> until);
   }

@@ -2,7 +2,9 @@ package io.refloat.coordinator.state;
 
 import com.google.protobuf.ByteString;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.table.Granularity;
+import io.refloat.protocol.tenants.TenantRules;
 import io.refloat.storage.FencedLog.Span;
 import io.refloat.storage.Locator;
 import java.time.Duration;
@@ -33,6 +35,12 @@ public sealed interface ClusterChange {
   sealed interface OfLoad extends ClusterChange {
     /** Its id. */
     long load();
+  }
+
+  /** Of a schedule of backups. */
+  sealed interface OfSchedule extends ClusterChange {
+    /** Its name. */
+    String schedule();
   }
 
   /** Of what operators have directed. */
@@ -122,6 +130,12 @@ public sealed interface ClusterChange {
   /** Hides a table from clients, and wants all of its shards discarded. */
   record TableRetired(TableId table) implements OfTable {}
 
+  /**
+   * Replaces the first shards of a table that is being dropped, which are at rest, by one that is
+   * empty, and lets go of their files.
+   */
+  record TableShrunk(TableId table, int shards) implements OfTable {}
+
   /** Forgets a table that is at rest, and lets go of its files. */
   record TableRemoved(TableId table) implements OfTable {}
 
@@ -135,21 +149,56 @@ public sealed interface ClusterChange {
   /** Shares what its table's shards now have, from where it has reached up to {@code end}. */
   record SnapshotExtended(String snapshot, RowKey end) implements OfSnapshot {}
 
-  /** Adds parts from elsewhere, with files that no table or other snapshot has. */
-  record SnapshotImported(String snapshot, List<SnapshotPart> parts, AssignmentEpoch latestEpoch)
-      implements OfSnapshot {}
+  /**
+   * Adds parts from elsewhere, with files that no table or other snapshot has.
+   *
+   * @param isPage whether no other parts of this snapshot have any of them either
+   */
+  record SnapshotImported(
+      String snapshot, List<SnapshotPart> parts, AssignmentEpoch latestEpoch, boolean isPage)
+      implements OfSnapshot {
+    public SnapshotImported(
+        String snapshot, List<SnapshotPart> parts, AssignmentEpoch latestEpoch) {
+      this(snapshot, parts, latestEpoch, false);
+    }
+  }
 
   /** An operator has given up these of its files. */
   record SnapshotDamaged(String snapshot, List<String> files) implements OfSnapshot {}
+
+  /** Drops its first parts from memory, which are those in the manifest. That may be a new one. */
+  record SnapshotStored(String snapshot, SnapshotManifest manifest) implements OfSnapshot {}
+
+  /** Whether an operation needs all its parts in memory. If not, they belong in storage. */
+  record SnapshotWanted(String snapshot, boolean isWanted) implements OfSnapshot {}
+
+  /** Takes back the parts of the last manifest that does not have them in memory. */
+  record SnapshotLoaded(String snapshot, List<SnapshotPart> parts) implements OfSnapshot {}
 
   record SnapshotKept(String snapshot, long expiresMicros) implements OfSnapshot {}
 
   record SnapshotDeleted(String snapshot) implements OfSnapshot {}
 
-  /** Like {@link TableAdded}, but with the snapshot's families, and a shard for each part. */
+  /**
+   * Like {@link TableAdded}, but with the snapshot's families, and a shard for each part.
+   *
+   * @param firstParts unless 0, only so many get their shards, and one closed shard has the rest
+   */
   record SnapshotCloned(
-      String snapshot, String table, Optional<Long> maxAgeMicros, boolean keepsAllVersions)
-      implements OfSnapshot {}
+      String snapshot,
+      String table,
+      Optional<Long> maxAgeMicros,
+      boolean keepsAllVersions,
+      int firstParts)
+      implements OfSnapshot {
+    public SnapshotCloned(
+        String snapshot, String table, Optional<Long> maxAgeMicros, boolean keepsAllVersions) {
+      this(snapshot, table, maxAgeMicros, keepsAllVersions, 0);
+    }
+  }
+
+  /** Gives so many further parts their shards, in the place of that closed one. */
+  record CloneExtended(String snapshot, TableId table, int parts) implements OfSnapshot {}
 
   /**
    * Puts a clone in the place of its table, which is at rest or gone. One of just a range is
@@ -174,6 +223,17 @@ public sealed interface ClusterChange {
    * under an incarnation that no server has, and that log is kept in the state itself.
    */
   record ShardHandedOver(ShardId shard, ByteString edits) implements OfShards {}
+
+  /**
+   * The same with about so many bytes of edits in a checkpoint, which other shards may share. That
+   * becomes the last one of a dead server that never was, and whose log has no tail.
+   */
+  record ShardCheckpointed(ShardId shard, IncarnationId id, CheckpointRef.Place place, long bytes)
+      implements OfShards {
+    public String path() {
+      return StorageLayout.aheadFile(id.value(), place.file());
+    }
+  }
 
   /** The next epoch follows this one. For those that were given out by records which are lost. */
   record LastEpochSet(long epoch) implements OfShards {}
@@ -223,6 +283,10 @@ public sealed interface ClusterChange {
 
   record GarbageDeleted(List<String> paths) implements ClusterChange {}
 
+  /** Ends a discarded manifest. No other, whether discarded or not, names any of the orphans. */
+  record ManifestForgotten(SnapshotManifest manifest, List<String> orphans)
+      implements ClusterChange {}
+
   /** Adds to what operators are told of the past. */
   record HistoryRecorded(ClusterHistory news) implements ClusterChange {}
 
@@ -230,12 +294,32 @@ public sealed interface ClusterChange {
 
   record RoomRecorded(RoomRecord room) implements ClusterChange {}
 
+  /** The whole value, so that replay does not depend on what an edit means to a build. */
+  record RulesRecorded(TenantRules rules) implements ClusterChange {}
+
   record VersionRecorded(VersionRecord version) implements ClusterChange {}
 
   /** A backup or restore has begun or got further. No epoch up to its own is given out later. */
   record TransferRecorded(Transfer transfer) implements ClusterChange {}
 
   record TransferEnded(long operation) implements ClusterChange {}
+
+  /** One that replaces another and has the same place goes on from where that was. */
+  record ScheduleSet(BackupSchedule.Terms terms) implements OfSchedule {
+    @Override
+    public String schedule() {
+      return terms.name();
+    }
+  }
+
+  record ScheduleRemoved(String schedule) implements OfSchedule {}
+
+  record ScheduleAdvanced(String schedule, BackupSchedule.Progress table) implements OfSchedule {}
+
+  /** The table has been dropped, or is no longer among the schedule's. */
+  record ScheduleLeft(String schedule, String table) implements OfSchedule {}
+
+  record ScheduleKeptUp(String schedule, BackupSchedule.Upkeep upkeep) implements OfSchedule {}
 
   record LoadBegun(long load, TableId table, Duration clock) implements OfLoad {}
 

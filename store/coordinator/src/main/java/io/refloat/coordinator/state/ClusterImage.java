@@ -1,5 +1,6 @@
 package io.refloat.coordinator.state;
 
+import io.refloat.protocol.tenants.TenantRules;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,8 @@ import java.util.Set;
  *
  * @param shards in no particular order
  * @param sharedFiles the number of references to each file that has more than one
+ * @param pinnedFiles see {@link FileRefCounts}
+ * @param discardedManifests see {@link SnapshotRegistry#discarded}
  */
 public record ClusterImage(
     IdCounters counters,
@@ -29,7 +32,11 @@ public record ClusterImage(
     List<Snapshot> snapshots,
     List<Transfer> transfers,
     List<StagedLoad> loads,
-    RoomRecord room) {
+    RoomRecord room,
+    Set<String> pinnedFiles,
+    List<SnapshotManifest> discardedManifests,
+    TenantRules rules,
+    List<BackupSchedule> schedules) {
 
   /** Those of any one table come from the oldest change to the newest. */
   public List<ShardState> shardsByVersion() {

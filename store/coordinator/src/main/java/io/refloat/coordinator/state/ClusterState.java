@@ -7,6 +7,7 @@ import io.refloat.coordinator.state.Assignment.Phase;
 import io.refloat.environment.ClusterInstant;
 import io.refloat.environment.Feature;
 import io.refloat.procedure.Waker;
+import io.refloat.protocol.tenants.TenantRules;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -14,12 +15,12 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -29,8 +30,8 @@ import java.util.stream.Stream;
  */
 public final class ClusterState {
   private final Map<TableId, TableState> tables = new HashMap<>();
-  private final Map<String, TableState> tablesByName = new TreeMap<>();
-  private final Map<ShardId, ShardState> shards = new HashMap<>();
+  private final NavigableMap<String, TableState> tablesByName = new TreeMap<>();
+  private final ShardSlots shards = new ShardSlots();
   private final ShardsByServer shardsByServer = new ShardsByServer();
   private final Set<ShardId> quarantined = new TreeSet<>();
   private final Set<ShardId> unsettled = new HashSet<>();
@@ -40,22 +41,24 @@ public final class ClusterState {
   private final SnapshotRegistry snapshots = new SnapshotRegistry();
   private final Map<Long, Transfer> transfers = new TreeMap<>();
   private final Map<Long, StagedLoad> loads = new TreeMap<>();
+  private final Map<String, BackupSchedule> schedules = new TreeMap<>();
   private final CheckpointRefs manifests = new CheckpointRefs(files);
-  private final Map<IncarnationId, FencedWalState> deadLogs = new TreeMap<>();
+  private final DeadLogs deadLogs = new DeadLogs(files, manifests, this::touched);
 
   private OperatorSettings directives = OperatorSettings.NONE;
   private TimeRecord time = TimeRecord.NONE;
   private Supplier<Optional<ClusterInstant>> presentTime = Optional::empty;
   private RoomOutlook roomOutlook = RoomOutlook.AMPLE;
+  private long sliceWeight = Snapshot.MOST_PASSING_WEIGHT;
   private ClusterHistory history = ClusterHistory.NONE;
   private VersionRecord version = VersionRecord.NONE;
   private RoomRecord room = RoomRecord.NONE;
+  private TenantRules rules = TenantRules.getDefaultInstance();
   private long lastTable;
   private long lastShard;
   private long lastEpoch;
   private long lastIncarnation;
 
-  private long handoverBytes;
   private Waker waker = _ -> {};
   private Waker observer = _ -> {};
 
@@ -73,16 +76,20 @@ public final class ClusterState {
     time = image.time();
     version = image.version();
     room = image.room();
+    rules = image.rules();
     image.recoveries().forEach(servers::put);
     image.servers().forEach(servers::put);
-    image.deadLogs().forEach(this::addDeadLog);
+    image.deadLogs().forEach(deadLogs::add);
     image.tables().forEach(head -> add(new TableState(head)));
     image.shards().forEach(this::index);
-    image.shardsByVersion().forEach(shard -> table(shard.table()).markNewest(shard.id()));
+    image.shardsByVersion().forEach(shard -> table(shard.table()).markNewest(slotOf(shard.id())));
     image.manifests().forEach(manifests::put);
     image.sharedFiles().forEach(files::add);
+    image.pinnedFiles().forEach(files::pin);
+    image.discardedManifests().forEach(snapshots::discard);
     image.garbage().forEach(files::condemn);
     image.transfers().forEach(it -> transfers.put(it.operation(), it));
+    image.schedules().forEach(it -> schedules.put(it.name(), it));
     image.loads().forEach(it -> loads.put(it.id(), it));
     image.snapshots().forEach(snapshots::put);
     tables.values().forEach(this::countStoredBytes);
@@ -90,16 +97,14 @@ public final class ClusterState {
 
   /** Counts afresh, for a table that has been given files which it may have had already. */
   void countStoredBytes(TableState table) {
-    var sharedSeen = new HashSet<String>();
     table.files().forgetBytes();
     for (ShardId id : table.shards()) {
       for (SortedFileRef file : shard(id).contents().files()) {
-        if (files.references(file.path()) == 1 || sharedSeen.add(file.path())) {
-          table.files().add(file);
-        } else {
-          table.files().share(file);
-        }
+        table.files().adopt(file, files.references(file.path()) > 1);
       }
+    }
+    if (table.stage() != TableState.Stage.CREATING) { // or it may be a clone that is to get more
+      table.files().endAdoption();
     }
   }
 
@@ -115,6 +120,7 @@ public final class ClusterState {
       case ClusterChange.OfShards ofShards -> new ShardChanges(this).apply(ofShards);
       case ClusterChange.OfSnapshot ofSnapshot -> new SnapshotChanges(this).apply(ofSnapshot);
       case ClusterChange.OfLoad ofLoad -> new LoadChanges(this, loads).apply(ofLoad);
+      case ClusterChange.OfSchedule ofSchedule -> BackupSchedule.apply(ofSchedule, schedules);
       case ClusterChange.OfDirectives ofDirectives ->
           new OperatorSettingChanges(this).apply(ofDirectives);
       case ClusterChange.TransferRecorded(var transfer) -> {
@@ -125,11 +131,14 @@ public final class ClusterState {
       case ClusterChange.TransferEnded(long operation) -> transfers.remove(operation);
       case ClusterChange.TimeRecorded recorded -> time = recorded.time();
       case ClusterChange.RoomRecorded recorded -> room = recorded.room();
+      case ClusterChange.RulesRecorded recorded -> rules = recorded.rules();
       case ClusterChange.HistoryRecorded(var news) -> record(news);
       case ClusterChange.VersionRecorded recorded -> {
         version = recorded.version();
         touched(VersionRecord.KEY);
       }
+      case ClusterChange.ManifestForgotten(var manifest, var orphans) ->
+          new SnapshotChanges(this).forget(manifest, orphans);
       case ClusterChange.GarbageFound found -> found.paths().forEach(files::condemn);
       case ClusterChange.GarbageDeleted deleted -> deleted.paths().forEach(files::deleted);
     }
@@ -154,15 +163,19 @@ public final class ClusterState {
         history,
         tables().stream().map(TableState::head).toList(),
         new ArrayList<>(shards.values()),
-        new HashMap<>(files.shared()),
+        files.shared(),
         List.copyOf(files.garbage()),
         manifests.all(),
-        List.copyOf(deadLogs.values()),
+        deadLogs.all(),
         directives,
         List.copyOf(snapshots.all()),
         List.copyOf(transfers.values()),
         List.copyOf(loads.values()),
-        room);
+        room,
+        files.pinned(),
+        List.copyOf(snapshots.discarded()),
+        rules,
+        List.copyOf(schedules.values()));
   }
 
   public IdCounters counters() {
@@ -171,6 +184,10 @@ public final class ClusterState {
 
   public RoomRecord room() {
     return room;
+  }
+
+  public TenantRules rules() {
+    return rules;
   }
 
   public TimeRecord time() {
@@ -193,6 +210,15 @@ public final class ClusterState {
 
   public void readRoomFrom(RoomOutlook source) {
     roomOutlook = source;
+  }
+
+  /** How many shards and files of a table one record should add or remove. Not logged either. */
+  public long sliceWeight() {
+    return sliceWeight;
+  }
+
+  public void sliceAt(long weight) {
+    sliceWeight = weight;
   }
 
   private void record(ClusterHistory news) {
@@ -235,6 +261,11 @@ public final class ClusterState {
     return Collections.unmodifiableCollection(transfers.values());
   }
 
+  /** Of backups, in order of name. */
+  public Map<String, BackupSchedule> schedules() {
+    return Collections.unmodifiableMap(schedules);
+  }
+
   public Optional<StagedLoad> load(long id) {
     return Optional.ofNullable(loads.get(id));
   }
@@ -249,12 +280,12 @@ public final class ClusterState {
 
   /** The log of a dead server, while some shard has a {@link UnflushedWalRef} in it. */
   public Optional<FencedWalState> deadLog(IncarnationId server) {
-    return Optional.ofNullable(deadLogs.get(server));
+    return deadLogs.of(server);
   }
 
   /** The size of the edits that closed shards have handed over, and nobody has flushed yet. */
   public long handoverBytes() {
-    return handoverBytes;
+    return deadLogs.handoverBytes();
   }
 
   /** What the procedure log, its snapshots and replay go by, and not by a process's gate. */
@@ -267,17 +298,18 @@ public final class ClusterState {
     return version().equals(VersionRecord.NONE) && counters().incarnation() == 0;
   }
 
-  boolean isHandedOver(UnflushedWalRef edits) {
-    return deadLog(edits.server()).filter(FencedWalState::isHandover).isPresent();
-  }
-
-  boolean hasLogWithHoles() {
-    return deadLogs.values().stream().anyMatch(FencedWalState::hasHoles);
+  DeadLogs deadLogs() {
+    return deadLogs;
   }
 
   /** In order of name, with those being created or dropped. */
   public Collection<TableState> tables() {
     return Collections.unmodifiableCollection(tablesByName.values());
+  }
+
+  /** Those whose names begin so. */
+  public Collection<TableState> tablesBeginning(String prefix) {
+    return tablesByName.subMap(prefix, prefix + Character.MAX_VALUE).values();
   }
 
   /** The table of that name, at whatever stage. */
@@ -294,7 +326,7 @@ public final class ClusterState {
   }
 
   public Collection<ShardState> shards() {
-    return Collections.unmodifiableCollection(shards.values());
+    return shards.values();
   }
 
   /** Those of a table's shards that hold a key of the range, in order of key. */
@@ -306,11 +338,16 @@ public final class ClusterState {
   }
 
   public Optional<ShardState> findShard(ShardId id) {
-    return Optional.ofNullable(shards.get(id));
+    ShardSlot slot = shards.find(id);
+    return slot == null ? Optional.empty() : Optional.of(slot.shard);
   }
 
   public ShardState shard(ShardId id) {
-    return requireNonNull(shards.get(id), "unknown shard");
+    return slotOf(id).shard;
+  }
+
+  private ShardSlot slotOf(ShardId id) {
+    return requireNonNull(shards.find(id), "unknown shard");
   }
 
   /** The size of a shard's files. One that shards share is divided evenly among them. */
@@ -324,7 +361,7 @@ public final class ClusterState {
   }
 
   /** The shards that a server has or may have open, or that wait for its log to be fenced. */
-  public Set<ShardId> shardsOn(IncarnationId server) {
+  public Collection<ShardId> shardsOn(IncarnationId server) {
     return shardsByServer.on(server);
   }
 
@@ -408,20 +445,23 @@ public final class ClusterState {
   void add(ShardState shard) {
     TableState table = table(shard.table());
     index(shard.atVersion(table.nextMapVersion()));
-    table.markNewest(shard.id());
+    table.markNewest(slotOf(shard.id()));
     touched(shard.id());
     touched(table.name());
   }
 
   /** Replaces the shard of the same id. */
   void update(ShardState shard) {
-    ShardState before = shard(shard.id());
+    ShardSlot slot = slotOf(shard.id());
+    ShardState before = slot.shard;
     TableState table = table(shard.table());
     ShardState after =
         shard.phase() == before.phase() ? shard : shard.atVersion(table.nextMapVersion());
-    shards.put(after.id(), after);
-    table.replace(before, after);
-    noteIfUnsettled(after);
+    slot.shard = after;
+    table.replace(before, slot);
+    if (isUnsettled(after) != isUnsettled(before)) {
+      noteIfUnsettled(after);
+    }
     if (after.isQuarantined()) {
       quarantined.add(after.id());
     } else if (before.isQuarantined()) {
@@ -432,7 +472,7 @@ public final class ClusterState {
             && after.phase() == Phase.RECOVERING
             && !after.isQuarantined();
     if (!isOnlyOrphaned) {
-      shardsByServer.replace(before, after);
+      shardsByServer.replace(before, slot);
     }
     waker.wake(after.id());
     if (!(isOnlyOrphaned && before.isSettled() && !before.isOnProbation())) {
@@ -445,13 +485,14 @@ public final class ClusterState {
 
   /** Forgets a shard that is at rest, and lets go of its files. */
   void remove(ShardState shard) {
-    shards.remove(shard.id());
-    table(shard.table()).remove(shard);
+    ShardSlot slot = slotOf(shard.id());
+    shards.remove(slot);
+    table(shard.table()).remove(slot);
     totals.count(shard, -1);
     unsettled.remove(shard.id());
     shard.contents().files().forEach(file -> release(shard, file));
     shard.contents().unflushedPaths().forEach(files::release);
-    forgetUnneededLogsOf(shard.contents());
+    deadLogs.forgetUnneededOf(shard.contents());
     touched(shard.id());
   }
 
@@ -460,59 +501,23 @@ public final class ClusterState {
     table(holder.table()).files().release(file);
   }
 
-  /** Keeps a dead log until this many bequests, and all that come of them, have been let go. */
-  void keep(FencedWalState log, int bequests) {
-    addDeadLog(log);
-    files.add(log.path(), bequests);
-    if (bequests == 0) {
-      files.condemn(log.path());
-      forgetDeadLog(log.server());
-    }
-  }
-
-  void changeDeadLog(IncarnationId server, UnaryOperator<FencedWalState> change) {
-    deadLogs.computeIfPresent(server, (_, log) -> change.apply(log));
-    touched(server);
-  }
-
-  /** Forgets each dead log to which {@code released} held the last reference. */
-  void forgetUnneededLogsOf(ShardContents released) {
-    for (UnflushedWalRef bequest : released.bequests()) {
-      if (deadLogs.containsKey(bequest.server()) && files.garbage().contains(bequest.log())) {
-        forgetDeadLog(bequest.server());
-      }
-    }
-  }
-
-  private void addDeadLog(FencedWalState log) {
-    deadLogs.put(log.server(), log);
-    handoverBytes += log.isHandover() ? log.tailBytes() : 0;
-  }
-
-  private void forgetDeadLog(IncarnationId server) {
-    FencedWalState log = requireNonNull(deadLogs.remove(server));
-    if (log.isHandover()) {
-      handoverBytes -= log.tailBytes();
-      files.deleted(log.path());
-    } else {
-      manifests.release(server);
-      touched(server);
-    }
-  }
-
   private void index(ShardState shard) {
-    shards.put(shard.id(), shard);
+    ShardSlot slot = shards.add(shard);
     table(shard.table()).add(shard);
     totals.count(shard, 1);
     noteIfUnsettled(shard);
     if (shard.isQuarantined()) {
       quarantined.add(shard.id());
     }
-    shardsByServer.add(shard);
+    shardsByServer.add(slot);
+  }
+
+  private static boolean isUnsettled(ShardState shard) {
+    return !shard.isSettled() || shard.isOnProbation();
   }
 
   private void noteIfUnsettled(ShardState shard) {
-    if (!shard.isSettled() || shard.isOnProbation()) {
+    if (isUnsettled(shard)) {
       unsettled.add(shard.id());
     } else {
       unsettled.remove(shard.id());

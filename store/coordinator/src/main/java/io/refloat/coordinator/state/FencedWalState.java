@@ -32,8 +32,13 @@ public record FencedWalState(
     return StorageLayout.serverLog(server.value());
   }
 
-  /** Whether it is the last edits of a shard that was closed, which are here and not in storage. */
+  /** Whether it stands for the last edits of shards that were closed. Storage has no such log. */
   public boolean isHandover() {
+    return isInline() || StorageLayout.isClosingCheckpoint(server.value());
+  }
+
+  /** Whether it is a handover whose edits are here, and not in a checkpoint. */
+  public boolean isInline() {
     return tail.size() == 1 && InlineSpans.entryOf(tail.getFirst()).isPresent();
   }
 

@@ -1,9 +1,11 @@
 package io.refloat.coordinator.state;
 
 import com.google.common.collect.Streams;
+import io.refloat.protocol.tenants.TenantRules;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -47,10 +49,15 @@ public sealed interface FileHolder {
               List<Snapshot> snapshots,
               List<Transfer> transfers,
               List<StagedLoad> loads,
-              RoomRecord _) ->
+              RoomRecord _,
+              Set<String> _,
+              List<SnapshotManifest> discarded,
+              TenantRules _,
+              List<BackupSchedule> _) ->
           Streams.concat(
               shards.stream().map(OfShard::new),
               snapshots.stream().map(OfSnapshot::new),
+              discarded.stream().map(OfDiscardedManifest::new),
               loads.stream().map(OfLoad::new),
               transfers.stream().map(OfTransfer::new),
               servers.stream().map(OfServer::new),
@@ -106,26 +113,63 @@ public sealed interface FileHolder {
   record OfSnapshot(Snapshot snapshot) implements FileHolder {
     @Override
     public Stream<Hold> holds() {
-      return Stream.concat(
-          snapshot.files().map(OfSnapshot::holdOn),
+      return Streams.concat(
+          snapshot.filesInMemory().map(it -> holdOn(it, true)),
+          snapshot.stored().manifests().stream().map(this::holdOn),
+          snapshot.stored().readable().map(Hold.FilesIn::new),
           snapshot
               .bequests()
               .map(it -> new Hold.Edits(it.server(), it.range(), true, true, false)));
     }
 
+    private Hold holdOn(SnapshotManifest manifest) {
+      boolean isGivenUp = snapshot.stored().givenUp().contains(manifest.path());
+      return new Hold.Rows(
+          manifest.path(),
+          manifest.range(),
+          isGivenUp ? Hold.Need.GIVEN_UP : Hold.Need.NEEDED,
+          false);
+    }
+
     /** Only an owner can salvage a file, so a snapshot stays damaged. */
-    private static Hold holdOn(SortedFileRef file) {
+    private static Hold holdOn(SortedFileRef file, boolean isCounted) {
       Hold.Need need =
           switch (file.standing()) {
             case LIVE, CLEARED -> Hold.Need.NEEDED;
             case GIVEN_UP, CLEARED_AND_GIVEN_UP -> Hold.Need.GIVEN_UP;
           };
-      return new Hold.Rows(file.path(), file.range(), need, true);
+      return new Hold.Rows(file.path(), file.range(), need, isCounted);
     }
 
     @Override
     public String name(Function<TableId, String> tables) {
       return "snapshot " + snapshot.name();
+    }
+  }
+
+  /** Some files of a snapshot that have been read from its manifests. No image has one of these. */
+  record OfStoredFiles(Snapshot snapshot, List<SortedFileRef> files) implements FileHolder {
+    @Override
+    public Stream<Hold> holds() {
+      return files.stream().map(it -> OfSnapshot.holdOn(it, false));
+    }
+
+    @Override
+    public String name(Function<TableId, String> tables) {
+      return new OfSnapshot(snapshot).name(tables);
+    }
+  }
+
+  /** A deleted snapshot's manifest. It is kept for the search, but nobody needs its files. */
+  record OfDiscardedManifest(SnapshotManifest manifest) implements FileHolder {
+    @Override
+    public Stream<Hold> holds() {
+      return Stream.of(new Hold.Rows(manifest.path(), manifest.range(), Hold.Need.GIVEN_UP, false));
+    }
+
+    @Override
+    public String name(Function<TableId, String> tables) {
+      return "a deleted snapshot";
     }
   }
 

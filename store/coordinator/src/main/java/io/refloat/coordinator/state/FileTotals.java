@@ -3,6 +3,8 @@ package io.refloat.coordinator.state;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
 
 /**
  * The sorted files of one table in figures, kept up as they change so that asking costs nothing.
@@ -10,6 +12,9 @@ import java.util.Arrays;
 public final class FileTotals {
   /** For each file to which the table has several references, how many more than one. */
   private final Multiset<String> repeats = HashMultiset.create();
+
+  /** While the table is given files that others have too, those of which more may come. */
+  private Set<String> adopted = new HashSet<>();
 
   private long bytes;
   private long references;
@@ -55,13 +60,36 @@ public final class FileTotals {
     repeats.add(file.path());
   }
 
+  /**
+   * A reference that may or may not be the table's first to that file.
+   *
+   * @param mayRepeat false if no other that is adopted can name it
+   */
+  void adopt(SortedFileRef file, boolean mayRepeat) {
+    if (!mayRepeat || adopted.add(file.path())) {
+      add(file);
+    } else {
+      share(file);
+    }
+  }
+
+  void endAdoption() {
+    adopted = new HashSet<>();
+  }
+
   void release(SortedFileRef file) {
-    bytes -= repeats.remove(file.path()) ? 0 : file.bytes();
+    if (!repeats.remove(file.path())) {
+      bytes -= file.bytes();
+      if (!adopted.isEmpty()) {
+        adopted.remove(file.path());
+      }
+    }
   }
 
   void forgetBytes() {
     bytes = 0;
     repeats.clear();
+    endAdoption();
   }
 
   /** A shard has come, for a change of 1, or gone, for -1. */

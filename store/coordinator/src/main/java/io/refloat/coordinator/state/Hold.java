@@ -12,7 +12,7 @@ public sealed interface Hold {
     return switch (this) {
       case Rows rows -> Optional.of(rows.path()).filter(_ -> rows.isCounted());
       case Edits edits -> Optional.of(edits.log()).filter(_ -> edits.isCounted());
-      case Whole _, EpochFolder _, ServerFolders _ -> Optional.empty();
+      case Whole _, FilesIn _, EpochFolder _, ServerFolders _ -> Optional.empty();
     };
   }
 
@@ -53,6 +53,9 @@ public sealed interface Hold {
 
   /** A log or a file of runs, which belongs to no rows in particular. */
   record Whole(String path) implements Hold {}
+
+  /** The sorted files that a manifest names. Only storage knows which those are. */
+  record FilesIn(SnapshotManifest manifest) implements Hold {}
 
   /** Any sorted file of an epoch, since one that no record names yet may still be reported. */
   record EpochFolder(AssignmentEpoch epoch) implements Hold {}

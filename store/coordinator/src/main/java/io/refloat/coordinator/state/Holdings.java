@@ -1,9 +1,11 @@
 package io.refloat.coordinator.state;
 
 import com.google.common.collect.Maps;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -18,6 +20,7 @@ public final class Holdings {
   private final Set<String> givenUp = new HashSet<>();
   private final Set<String> givenUpRuns = new HashSet<>();
 
+  private final List<SnapshotManifest> manifests = new ArrayList<>();
   private final Set<Long> openEpochs = new HashSet<>();
   private final Set<Long> openServers = new HashSet<>();
 
@@ -31,6 +34,7 @@ public final class Holdings {
       case Hold.Rows rows -> add(rows.path(), rows.need());
       case Hold.Edits edits -> add(edits.log(), Hold.Need.NEEDED);
       case Hold.Whole(String path) -> add(path, Hold.Need.NEEDED);
+      case Hold.FilesIn(var manifest) -> manifests.add(manifest);
       case Hold.EpochFolder(var epoch) -> openEpochs.add(epoch.value());
       case Hold.ServerFolders(var server) -> openServers.add(server.value());
     }
@@ -54,7 +58,12 @@ public final class Holdings {
     log.lostRunPaths().forEach(it -> named.replace(it, false));
   }
 
-  /** Every file and dead log that the state refers to, none of which may be deleted. */
+  /** Those whose files may not be deleted either, though they are not among the {@link #named}. */
+  public List<SnapshotManifest> manifests() {
+    return Collections.unmodifiableList(manifests);
+  }
+
+  /** Every file and dead log that the state itself refers to, none of which may be deleted. */
   public Set<String> named() {
     return Collections.unmodifiableSet(named.keySet());
   }

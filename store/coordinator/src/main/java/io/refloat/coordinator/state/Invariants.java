@@ -1,5 +1,6 @@
 package io.refloat.coordinator.state;
 
+import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.FormatMethod;
 import io.refloat.coordinator.state.Assignment.Phase;
 import io.refloat.protocol.StorageLayout;
@@ -106,13 +107,20 @@ public final class Invariants {
 
   private void isSound(Snapshot snapshot) {
     RowKey reached = snapshot.head().range().start();
-    for (SnapshotPart part : snapshot.parts()) {
+    List<RowKeyRange> ranges =
+        Stream.concat(
+                snapshot.stored().manifests().stream()
+                    .limit(snapshot.stored().unloaded())
+                    .map(SnapshotManifest::range),
+                snapshot.parts().stream().map(SnapshotPart::range))
+            .toList();
+    for (RowKeyRange range : ranges) {
       expect(
-          part.range().start().equals(reached),
+          range.start().equals(reached),
           "snapshot %s has a gap or overlap at %s",
           snapshot.name(),
-          part.range());
-      reached = part.range().end();
+          range);
+      reached = range.end();
     }
     expect(
         snapshot.latestEpoch().value() <= image.counters().epoch(),
@@ -174,7 +182,7 @@ public final class Invariants {
           expect(
               count == counted, "%s has %d references, but %d are counted", path, count, counted);
         });
-    for (String path : image.sharedFiles().keySet()) {
+    for (String path : Sets.union(image.sharedFiles().keySet(), image.pinnedFiles())) {
       expect(
           references.containsKey(path),
           "%s is kept, though no shard or snapshot refers to it",

@@ -51,6 +51,11 @@ public final class LoggedState {
     return !revised.contains(server) && state.revisionOf(server) == revision;
   }
 
+  /** Whether the state has every change to the server's shards, but for their being orphaned. */
+  public boolean showsShardsOn(IncarnationId server) {
+    return !revised.contains(server);
+  }
+
   /** The one that the next shard to be assigned gets. */
   public long nextEpoch() {
     return lastEpoch + 1;

@@ -8,6 +8,7 @@ package io.refloat.coordinator.state;
 public record Loss(Kind kind, String path, IncarnationId server) {
   /** What the path was. */
   public enum Kind {
+    /** Or a snapshot's manifest, which stands for the sorted files of some rows. */
     SORTED_FILE,
     LOG,
     /** A file of the runs that a server split ahead. */

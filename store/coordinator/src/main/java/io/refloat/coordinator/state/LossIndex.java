@@ -47,6 +47,7 @@ public final class LossIndex {
           byServer.getOrDefault(edits.server(), List.of()).stream()
               .filter(loss -> loss.kind() != Loss.Kind.LOG || edits.readsLog())
               .map(loss -> new Hit(loss, edits.rows(), edits.awaitsSalvage()));
+      case Hold.FilesIn _ -> Stream.empty(); // whoever has read it asks for an OfStoredFiles
       case Hold.Whole _, Hold.EpochFolder _, Hold.ServerFolders _ -> Stream.empty();
     };
   }

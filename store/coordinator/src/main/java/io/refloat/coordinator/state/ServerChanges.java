@@ -20,11 +20,13 @@ record ServerChanges(ClusterState state) {
       case ServerDied died -> die(died);
       case LogBequeathed bequeathed -> bequeath(recoveryOf(bequeathed.server()), bequeathed);
       case ClusterChange.LogSalvaged salvage ->
-          state.changeDeadLog(
-              salvage.server(),
-              log -> log.after(salvage, state.manifests().tailEntryOf(log.server())));
+          state
+              .deadLogs()
+              .change(
+                  salvage.server(),
+                  log -> log.after(salvage, state.manifests().tailEntryOf(log.server())));
       case ClusterChange.TailCut(var server, long entry) ->
-          state.changeDeadLog(server, log -> log.until(entry));
+          state.deadLogs().change(server, log -> log.until(entry));
       case RecoveryEnded(var server, long micros) -> put(recoveryOf(server).ended(micros));
     }
   }
@@ -79,7 +81,7 @@ record ServerChanges(ClusterState state) {
     List<ShardId> orphans = recovery.orphans();
     long tailBytes = log.tailBytes();
     double allWeights = change.weights().stream().mapToLong(Long::longValue).sum();
-    state.keep(log, orphans.size());
+    state.deadLogs().keep(log, orphans.size());
     for (int i = 0; i < orphans.size(); i++) {
       ShardState shard = state.shard(orphans.get(i));
       long bytes = Math.round(tailBytes * (change.weights().get(i) / allWeights));

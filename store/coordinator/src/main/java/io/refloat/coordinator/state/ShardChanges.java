@@ -23,6 +23,7 @@ record ShardChanges(ClusterState state) {
       case ShardsAdvanced(var advance, var ids) ->
           ids.forEach(id -> state.update(advanced(state.shard(id), advance)));
       case ClusterChange.ShardHandedOver(var id, var edits) -> handOver(state.shard(id), edits);
+      case ClusterChange.ShardCheckpointed close -> handOver(state.shard(close.shard()), close);
       case ClusterChange.LastEpochSet(long epoch) -> state.setLastEpoch(epoch);
       case ClusterChange.ShardRenumbered(var shard, var id) -> renumber(atRest(shard), id);
       case ShardSplit(var parent, var key) -> split(atRest(parent), key);
@@ -70,8 +71,23 @@ record ShardChanges(ClusterState state) {
 
   private void handOver(ShardState shard, ByteString edits) {
     IncarnationId log = state.nextIncarnation();
-    state.keep(new FencedWalState(log, List.of(InlineSpans.of(edits.toByteArray()))), 1);
+    state.deadLogs().keep(new FencedWalState(log, List.of(InlineSpans.of(edits.toByteArray()))), 1);
     state.update(shard.withEditsIn(log, edits.size()).with(shard.assignment().closed()));
+  }
+
+  private void handOver(ShardState shard, ClusterChange.ShardCheckpointed close) {
+    var log = new FencedWalState(close.id(), List.of());
+    if (state.deadLog(close.id()).isPresent()) {
+      state.files().share(log.path());
+    } else {
+      // Lost closes are adopted one by one, so the file's other shards may have let go of it.
+      state.files().reprieve(close.path());
+      state.deadLogs().keep(log, 1);
+      state
+          .manifests()
+          .put(new CheckpointRef(close.id(), close.place(), List.of(close.place().file())));
+    }
+    state.update(shard.withEditsIn(close.id(), close.bytes()).with(shard.assignment().closed()));
   }
 
   private void renumber(ShardState shard, ShardId id) {
@@ -125,7 +141,7 @@ record ShardChanges(ClusterState state) {
     ShardContents kept = shard.contents();
     if (changed.inheritanceFlushed()) {
       kept.unflushedPaths().forEach(state.files()::release);
-      state.forgetUnneededLogsOf(kept);
+      state.deadLogs().forgetUnneededOf(kept);
       kept = kept.withoutBequests();
     }
     state.update(shard.with(kept.withFiles(files)).with(assignment));
@@ -168,7 +184,7 @@ record ShardChanges(ClusterState state) {
     before.files().stream()
         .filter(file -> !kept.contains(file.path()))
         .forEach(state.table(shard.table()).files()::release);
-    state.forgetUnneededLogsOf(before);
+    state.deadLogs().forgetUnneededOf(before);
     state.update(shard.with(after));
   }
 

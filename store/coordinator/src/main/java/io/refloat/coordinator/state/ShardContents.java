@@ -41,11 +41,14 @@ public record ShardContents(
     return bytes;
   }
 
-  /** The size of the edits that the coordinator keeps for it. */
+  /** The size of the edits that the coordinator keeps for it, so not those in checkpoints. */
   public long handedOverBytes(ClusterState state) {
     long bytes = 0;
     for (UnflushedWalRef bequest : bequests) {
-      bytes += state.isHandedOver(bequest) ? bequest.bytes() : 0;
+      bytes +=
+          state.deadLog(bequest.server()).filter(FencedWalState::isInline).isPresent()
+              ? bequest.bytes()
+              : 0;
     }
     return bytes;
   }

@@ -79,7 +79,7 @@ public record ShardState(
   /** Whether some of its edits lie, or may lie, only where a dead server has left them. */
   public boolean hasEditsInDeadLog(ClusterState state) {
     return phase() == Phase.RECOVERING
-        || contents.bequests().stream().anyMatch(it -> !state.isHandedOver(it));
+        || contents.bequests().stream().anyMatch(it -> !state.deadLogs().isHandedOver(it));
   }
 
   /** The size of the edits that earlier owners have handed over, and that each open carries. */

@@ -17,6 +17,7 @@ import java.util.Optional;
  * @param folder the epoch under which its files lie, which the sweep leaves alone
  * @param renewed when it was last heard of, by the clock of active coordinators
  * @param sealed whether the files to attach have been chosen. Until then one may be listed twice
+ * @param storedBytes of its files
  * @param heapBytes what its files take of a coordinator's memory
  */
 public record StagedLoad(
@@ -28,6 +29,7 @@ public record StagedLoad(
     boolean sealed,
     LoadStamps stamps,
     List<SortedFileRef> files,
+    long storedBytes,
     long heapBytes) {
   /** What a file takes beside its keys, in the state and in the copy that is being saved. */
   private static final int BYTES_PER_FILE = 512;
@@ -59,6 +61,7 @@ public record StagedLoad(
         sealed,
         stamps,
         files,
+        files.stream().mapToLong(SortedFileRef::bytes).sum(),
         files.stream().mapToLong(StagedLoad::heapBytesOf).sum());
   }
 
@@ -123,18 +126,37 @@ public record StagedLoad(
   }
 
   StagedLoad renewedAt(Duration clock, int percentDone) {
-    return new StagedLoad(id, schema, folder, clock, percentDone, sealed, stamps, files, heapBytes);
+    return new StagedLoad(
+        id, schema, folder, clock, percentDone, sealed, stamps, files, storedBytes, heapBytes);
   }
 
   StagedLoad plus(SortedFileRef file) {
     List<SortedFileRef> more = GrowingList.plus(files, file);
     return new StagedLoad(
-        id, schema, folder, renewed, percent, sealed, stamps, more, heapBytes + heapBytesOf(file));
+        id,
+        schema,
+        folder,
+        renewed,
+        percent,
+        sealed,
+        stamps,
+        more,
+        storedBytes + file.bytes(),
+        heapBytes + heapBytesOf(file));
   }
 
   StagedLoad plus(LoadStamps.Stamp stamp) {
     return new StagedLoad(
-        id, schema, folder, renewed, percent, sealed, stamps.plus(stamp), files, heapBytes);
+        id,
+        schema,
+        folder,
+        renewed,
+        percent,
+        sealed,
+        stamps.plus(stamp),
+        files,
+        storedBytes,
+        heapBytes);
   }
 
   StagedLoad sealedWith(List<SortedFileRef> chosen) {

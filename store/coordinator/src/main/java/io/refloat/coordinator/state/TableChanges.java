@@ -25,6 +25,7 @@ record TableChanges(ClusterState state) {
           case ClusterChange.TableHidden(var id) -> hide(state.table(id));
           case ClusterChange.TableEmptied(var id, int least) -> markEmptied(state.table(id), least);
           case ClusterChange.RowsCleared(var id, var range) -> clear(state.table(id), range);
+          case ClusterChange.TableShrunk(var id, int shards) -> shrink(state.table(id), shards);
           case TableRetired(var id) -> retire(state.table(id));
           case TableRemoved(var id) -> remove(state.table(id));
         };
@@ -71,6 +72,7 @@ record TableChanges(ClusterState state) {
   }
 
   private static TableState publish(TableState table) {
+    table.files().endAdoption();
     table.enter(TableState.Stage.SERVING);
     return table;
   }
@@ -133,6 +135,20 @@ record TableChanges(ClusterState state) {
   private TableState retire(TableState table) {
     hide(table);
     table.shards().forEach(id -> state.update(state.shard(id).with(new TargetState.Discarded())));
+    return table;
+  }
+
+  private TableState shrink(TableState table, int shards) {
+    List<ShardState> first = state.shardsIn(table, RowKeyRange.ALL).limit(shards).toList();
+    if (table.stage() != TableState.Stage.DROPPING
+        || !first.stream().allMatch(ShardState::isAtRest)) {
+      throw new IllegalStateException("only shards at rest of a dropped table can be let go");
+    }
+    first.forEach(state::remove);
+    addShard(
+        table,
+        first.getFirst().range().spanning(first.getLast().range()),
+        new TargetState.Discarded());
     return table;
   }
 

@@ -7,10 +7,10 @@ import io.refloat.procedure.Resource;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** A table, with the indexes that keep every question about its shards cheap. */
 public final class TableState {
@@ -30,14 +30,22 @@ public final class TableState {
   public record Head(
       TableDescriptor schema, long spreadVersion, Stage stage, long mapVersion, int firstShards) {}
 
+  /** How many of its shards one server has, and how many of those are open. */
+  private static final class Share {
+    int shards;
+    int open;
+  }
+
   /** A shard counts once more for each such length of its key, which several nodes hold. */
   private static final int KEY_BYTES_PER_SHARD = 512;
 
   private final TreeMap<RowKey, ShardId> byStart = new TreeMap<>();
-  private final LinkedHashSet<ShardId> byVersion = new LinkedHashSet<>();
-  private final Map<IncarnationId, Integer> shardsByServer = new HashMap<>();
-  private final Map<IncarnationId, Integer> openByServer = new HashMap<>();
+  private final Map<IncarnationId, Share> byServer = new HashMap<>();
   private final FileTotals files = new FileTotals();
+
+  /** The end of a list through its shards' slots, in order of version. */
+  private @Nullable ShardSlot newest;
+
   private int firstShards;
   private TableDescriptor schema;
   private long spreadVersion;
@@ -94,7 +102,7 @@ public final class TableState {
 
   /** The one whose place in the map changed last comes first. */
   public Iterable<ShardId> shardsNewestFirst() {
-    return Collections.unmodifiableCollection(byVersion.reversed());
+    return () -> ShardSlots.idsFrom(newest, it -> it.older);
   }
 
   /** In order of key, from the one that holds {@code key}. */
@@ -108,6 +116,10 @@ public final class TableState {
 
   public ShardId shardHolding(RowKey key) {
     return requireNonNull(byStart.floorEntry(key)).getValue();
+  }
+
+  public ShardId lastShard() {
+    return byStart.lastEntry().getValue();
   }
 
   /** The shard that ends at {@code boundary}. */
@@ -135,19 +147,20 @@ public final class TableState {
 
   /** The servers that have, or may have, one of its shards open. */
   public Set<IncarnationId> servers() {
-    return Collections.unmodifiableSet(shardsByServer.keySet());
+    return Collections.unmodifiableSet(byServer.keySet());
   }
 
   public int shardsOn(IncarnationId server) {
-    return shardsByServer.getOrDefault(server, 0);
+    Share share = byServer.get(server);
+    return share == null ? 0 : share.shards;
   }
 
   /** How many of its shards are open on any of those servers. */
   public int openShardsOn(Set<IncarnationId> servers) {
     int open = 0;
-    for (IncarnationId server :
-        servers.size() < openByServer.size() ? servers : openByServer.keySet()) {
-      open += servers.contains(server) ? openByServer.getOrDefault(server, 0) : 0;
+    for (IncarnationId server : servers.size() < byServer.size() ? servers : byServer.keySet()) {
+      Share share = byServer.get(server);
+      open += share != null && servers.contains(server) ? share.open : 0;
     }
     return open;
   }
@@ -205,39 +218,64 @@ public final class TableState {
     renumberedAt = mapVersion();
   }
 
-  void markNewest(ShardId shard) {
-    byVersion.addLast(shard);
+  void markNewest(ShardSlot slot) {
+    slot.older = newest;
+    if (newest != null) {
+      newest.newer = slot;
+    }
+    newest = slot;
   }
 
-  void replace(ShardState before, ShardState after) {
-    if (after.version() != before.version()) {
-      markNewest(after.id());
+  private void unlink(ShardSlot slot) {
+    if (slot.newer == null) {
+      newest = slot.older;
+    } else {
+      slot.newer.older = slot.older;
     }
-    files.count(before, -1);
-    files.count(after, 1);
+    if (slot.older != null) {
+      slot.older.newer = slot.newer;
+    }
+    slot.newer = null;
+  }
+
+  void replace(ShardState before, ShardSlot slot) {
+    ShardState after = slot.shard;
+    if (after.version() != before.version()) {
+      unlink(slot);
+      markNewest(slot);
+    }
+    if (after.contents().files().size() != before.contents().files().size()) {
+      files.count(before, -1);
+      files.count(after, 1);
+    }
     // A shard changes its server only with its phase, and most changes are just to its files.
     if (after.phase() != before.phase() || after.isAtRest() != before.isAtRest()) {
-      count(before, -1);
       count(after, 1);
+      count(before, -1);
     }
   }
 
-  void remove(ShardState shard) {
+  void remove(ShardSlot slot) {
+    ShardState shard = slot.shard;
     byStart.remove(shard.range().start());
-    byVersion.remove(shard.id());
+    unlink(slot);
     weight -= weightOf(shard.range().start());
     count(shard, -1);
     files.count(shard, -1);
   }
 
   private void count(ShardState shard, int change) {
-    if (shard.phase() == Phase.OPEN) {
-      openShards += change;
-      openByServer.merge(shard.server(), change, (a, b) -> a + b == 0 ? null : a + b);
+    if (shard.phase() == Phase.CLOSED) {
+      shardsAtRest += change;
+      return;
     }
-    shardsAtRest += shard.isAtRest() ? change : 0;
-    if (shard.phase() != Phase.CLOSED) {
-      shardsByServer.merge(shard.server(), change, (a, b) -> a + b == 0 ? null : a + b);
+    int opened = shard.phase() == Phase.OPEN ? change : 0;
+    openShards += opened;
+    Share share = byServer.computeIfAbsent(shard.server(), _ -> new Share());
+    share.open += opened;
+    share.shards += change;
+    if (share.shards == 0) {
+      byServer.remove(shard.server());
     }
   }
 }

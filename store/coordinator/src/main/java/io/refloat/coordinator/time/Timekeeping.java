@@ -397,7 +397,11 @@ public final class Timekeeping {
   /** Every node of storage has a vote, though only a few are anchored. */
   private void askAllOfStorage() {
     storageAskedNanos = term.nanos();
-    term.storage().readClocks(Integer.MAX_VALUE).forEach(this::voteWith);
+    // Hundreds of calls, for which no verdict or fence should wait.
+    term.environment()
+        .start(
+            "read-clocks",
+            () -> term.storage().readClocks(Integer.MAX_VALUE).forEach(this::voteWith));
   }
 
   private void voteWith(CompletableFuture<ClockReading> call) {

@@ -34,7 +34,7 @@ class PendingCommandsTest {
     var contents =
         new ShardContents(Collections.nCopies(60, new SortedFileRef("f", 1, range)), List.of());
     LongFunction<ShardState> shard = id -> opening(id, range, contents);
-    var book = new PendingCommands(new ReportedLoads());
+    var book = new PendingCommands(new ShardTasks(), new ReportedLoads());
     LongStream.rangeClosed(1, SHARDS).forEach(id -> book.follow(shard.apply(id), 0, 0));
 
     List<List<PendingCommand>> batches = book.takeDue();
@@ -48,7 +48,7 @@ class PendingCommandsTest {
   /** An heir reads a dead log at least once for each call. */
   @Test
   void thousandsOfOrphansReachTheirHeirInOneCallAndAreThenAskedAboutInSeveral() {
-    var book = new PendingCommands(new ReportedLoads());
+    var book = new PendingCommands(new ShardTasks(), new ReportedLoads());
     for (long id = 1; id <= 5_000; id++) {
       ShardState shard = opening(id, RowKeyRange.ALL, ShardContents.EMPTY);
       book.follow(shard.withEditsIn(new IncarnationId(2), 8_000), 0, 0);

@@ -43,6 +43,9 @@ class AbsentNodesTest {
     public void lost(DomainSilence silence) {}
 
     @Override
+    public void dismissed(DomainSilence silence) {}
+
+    @Override
     public void ended(DomainSilence silence) {}
   }
 }

@@ -68,6 +68,20 @@ class DomainWatchTest {
   }
 
   @Test
+  void aCutThatReachesTheOthersLateStillGetsAQuickVerdict() {
+    run(
+        simulation -> {
+          droppingDatagrams.add("d");
+          sleep(simulation, 200);
+          assertThat(everLost).as("while it still answers calls").isEmpty();
+
+          each(in("d"), SimulatedNode::pause);
+          sleep(simulation, 250);
+          assertThat(feed.current().lostRacks()).containsExactly("d");
+        });
+  }
+
+  @Test
   void aServersPauseBesideAFileNodeThatWasDownAlreadyIsNoLoss() {
     run(
         simulation -> {
@@ -180,6 +194,27 @@ class DomainWatchTest {
           each(in("d"), SimulatedNode::pause);
           sleep(simulation, 205);
           assertThat(feed.current().lostRacks()).containsExactly("d");
+        });
+  }
+
+  /** As when the observer's own link holds up some of the echoes. */
+  @Test
+  void machinesThatAreBrieflySilentInManyRacksAtOnceAreNotSuspected() {
+    List.of("b", "c", "d").forEach(rack -> racksByHost.put(rack + "2", rack));
+    var everSuspected = new HashSet<String>();
+    feed.subscribe(it -> everSuspected.addAll(it.suspected()));
+    run(
+        simulation -> {
+          Predicate<WatchedNode> scattered = it -> it.address().host().endsWith("2");
+          each(scattered, SimulatedNode::pause);
+          sleep(simulation, 190);
+          each(scattered, SimulatedNode::resume);
+          sleep(simulation, 60_000);
+          assertThat(everSuspected).isEmpty();
+
+          each(scattered, SimulatedNode::pause);
+          sleep(simulation, 650);
+          assertThat(feed.current().lost()).as("if they are really lost").hasSize(6);
         });
   }
 

@@ -11,11 +11,11 @@ import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.ShardState;
 import io.refloat.coordinator.state.TableId;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.control.ShardLoad;
 import io.refloat.protocol.table.Granularity;
 import io.refloat.storage.FencedLog.Span;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -42,7 +42,7 @@ class ShardPlacementTest {
   @Test
   void aServerThatIsReplayingOrBusyIsSpared() {
     loads.addReplay(new IncarnationId(1), 100 << 20);
-    loads.report(new IncarnationId(2), Map.of(new ShardId(99), new ReportedLoads.Load(50_000, 0)));
+    makeSecondServerBusy(50_000);
     assertThat(place()).containsOnly(3L, 4L);
   }
 
@@ -54,11 +54,11 @@ class ShardPlacementTest {
     apply(new ClusterChange.ShardsAssigned(dead, orphans));
     apply(new ClusterChange.ServerDied(dead, "test", 1));
     apply(new ClusterChange.LogBequeathed(dead, List.of(new Span(0, 1, 100)), nCopies(8, 1L), 2));
-    loads.report(new IncarnationId(2), Map.of(new ShardId(99), new ReportedLoads.Load(80, 0)));
+    makeSecondServerBusy(80);
     var survivors = state.servers().latest().stream().filter(it -> !it.isDead()).toList();
 
     var placed =
-        new ShardPlacement(state, loads, survivors)
+        new ShardPlacement(state, loads, survivors, _ -> false)
             .place(orphans.stream().map(state::shard).toList(), _ -> false);
 
     assertThat(placed.values()).extracting(List::size).containsExactlyInAnyOrder(2, 3, 3);
@@ -69,10 +69,15 @@ class ShardPlacementTest {
     List<ShardState> shards =
         state.table(new TableId(1)).shards().stream().map(state::shard).toList();
     var servers = new TreeMap<ShardId, Long>();
-    new ShardPlacement(state, loads, List.copyOf(state.servers().latest()))
+    new ShardPlacement(state, loads, List.copyOf(state.servers().latest()), _ -> false)
         .place(shards, _ -> false)
         .forEach((server, ids) -> ids.forEach(id -> servers.put(id, server.value())));
     return servers.values();
+  }
+
+  private void makeSecondServerBusy(int rate) {
+    var load = ShardLoad.newBuilder().setShardId(99).setRequestsPerSecond(rate).build();
+    loads.report(new IncarnationId(2), new LoadReport(List.of(load)), state);
   }
 
   private void apply(ClusterChange change) {

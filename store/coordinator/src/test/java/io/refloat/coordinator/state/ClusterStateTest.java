@@ -3,9 +3,11 @@ package io.refloat.coordinator.state;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.refloat.coordinator.format.ClusterDomain;
 import io.refloat.coordinator.state.ClusterChange.Advance;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.table.Granularity;
 import io.refloat.storage.FencedLog.Span;
 import java.io.ByteArrayInputStream;
@@ -80,6 +82,17 @@ class ClusterStateTest {
     assertThat(state.totals())
         .returns(0L, TableTotals::weight)
         .returns(0L, TableTotals::familyBytes);
+  }
+
+  @Test
+  void theEditsOfAClosingCheckpointAreInNoOpenAndInNoDeadLog() {
+    var id = new IncarnationId(StorageLayout.closingCheckpoint(SERVER.value(), 1).orElseThrow());
+    var place = new CheckpointRef.Place(1, ByteString.EMPTY, 8 << 20, 100, 0);
+    apply(new ClusterChange.ShardsAdvanced(Advance.CLOSING, List.of(FIRST)));
+    apply(new ClusterChange.ShardCheckpointed(FIRST, id, place, 8 << 20));
+
+    assertThat(state.shard(FIRST).handedOverBytes(state)).isZero();
+    assertThat(state.shard(FIRST).hasEditsInDeadLog(state)).isFalse();
   }
 
   @Test
@@ -165,7 +178,11 @@ class ClusterStateTest {
             image.snapshots(),
             image.transfers(),
             image.loads(),
-            image.room());
+            image.room(),
+            image.pinnedFiles(),
+            image.discardedManifests(),
+            image.rules(),
+            image.schedules());
 
     assertThat(Invariants.violations(damaged)).anyMatch(line -> line.contains(violation));
   }

@@ -7,9 +7,12 @@ import io.refloat.coordinator.state.RowKeyRange;
 import io.refloat.coordinator.world.World.Edit;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.control.Bequest;
+import io.refloat.protocol.control.Close;
+import io.refloat.protocol.control.ClosingCheckpoint;
 import io.refloat.protocol.control.DeadLog;
 import io.refloat.protocol.control.FileChange;
 import io.refloat.protocol.control.Open;
+import io.refloat.protocol.control.RecordFilesRequest;
 import io.refloat.protocol.control.ShardCommand;
 import io.refloat.protocol.control.SortedFile;
 import io.refloat.protocol.control.Stretch;
@@ -40,7 +43,7 @@ final class HostedShard {
   private boolean serving;
   private long counter;
   private long changes;
-  private @Nullable FileChange unrecorded;
+  private @Nullable RecordFilesRequest unrecorded;
 
   HostedShard(World world, StandIn server, ShardCommand opening, List<DeadLog> deadLogs) {
     this.world = world;
@@ -63,12 +66,12 @@ final class HostedShard {
     String path = StorageLayout.serverLog(log.getIncarnation());
 
     RowKeyRange bounds = bequest.hasRange() ? StateWire.range(bequest.getRange()) : range;
-    for (Stretch stretch : log.getTailList()) {
-      editsIn(stretch, path)
-          .filter(edit -> edit.epoch() == bequest.getEpoch() && edit.isIn(origin(), bounds))
-          .filter(edit -> edit.counter() > bequest.getFlushedThrough())
-          .forEach(unflushed::add);
-    }
+    Stream.concat(
+            world.checkpointedAs(log.getIncarnation()).stream().flatMap(List::stream),
+            log.getTailList().stream().flatMap(stretch -> editsIn(stretch, path)))
+        .filter(edit -> edit.epoch() == bequest.getEpoch() && edit.isIn(origin(), bounds))
+        .filter(edit -> edit.counter() > bequest.getFlushedThrough())
+        .forEach(unflushed::add);
   }
 
   private Stream<Edit> editsIn(Stretch stretch, String log) {
@@ -129,14 +132,16 @@ final class HostedShard {
   }
 
   /** Edits that it only replayed are left in their bequests, as the contract allows. */
-  boolean close(boolean discard, boolean mayHandOver) {
+  boolean close(Close order) {
     serving = false;
-    if (discard) {
+    if (order.getDiscard()) {
       world.acknowledged.removeIf(edit -> edit.isIn(table, range));
       return true;
     }
     if (isRecorded() && unflushed.stream().anyMatch(edit -> edit.epoch() == opening.getEpoch())) {
-      if (mayHandOver) {
+      if (order.getMayCheckpoint() && opening.getEpoch() % 2 == 0) {
+        beginCheckpoint();
+      } else if (order.getMayHandOver()) {
         beginHandover();
       } else {
         beginFlush();
@@ -151,11 +156,25 @@ final class HostedShard {
     world.handedOver.put(name, List.copyOf(unflushed));
     unflushed.clear();
     unrecorded =
-        FileChange.newBuilder()
-            .setShardId(opening.getShardId())
-            .setEpoch(opening.getEpoch())
-            .setLastEdits(name)
-            .build();
+        requestOf(
+            FileChange.newBuilder()
+                .setShardId(opening.getShardId())
+                .setEpoch(opening.getEpoch())
+                .setLastEdits(name));
+  }
+
+  private void beginCheckpoint() {
+    long id = StorageLayout.closingCheckpoint(server.incarnation, opening.getEpoch()).orElseThrow();
+    world.stored.put(StorageLayout.aheadFile(id, 1), List.copyOf(unflushed));
+    unflushed.clear();
+    var closing = ClosingCheckpoint.newBuilder().setId(id);
+    closing.getManifestBuilder().setFile(1);
+    closing.addPartsBuilder().setShardId(opening.getShardId()).setEpoch(opening.getEpoch());
+    unrecorded = RecordFilesRequest.newBuilder().setClosing(closing).build();
+  }
+
+  private static RecordFilesRequest requestOf(FileChange.Builder change) {
+    return RecordFilesRequest.newBuilder().addChanges(change).build();
   }
 
   private void beginFlush() {
@@ -176,12 +195,12 @@ final class HostedShard {
     String path = StorageLayout.sortedFile(opening.getEpoch(), changes);
     world.stored.put(path, edits);
     files.add(SortedFile.newBuilder().setPath(path).setRange(StateWire.range(range)).build());
-    unrecorded = change.addAdded(files.getLast()).build();
+    unrecorded = requestOf(change.addAdded(files.getLast()));
   }
 
   /** Reports its latest change once more, if that has not been recorded. */
   private boolean isRecorded() {
-    FileChange sent = unrecorded;
+    RecordFilesRequest sent = unrecorded;
     if (sent != null) {
       server.report(sent, () -> unrecorded = Objects.equals(sent, unrecorded) ? null : unrecorded);
     }

@@ -20,6 +20,9 @@ import io.refloat.protocol.control.JoinRequest;
 import io.refloat.protocol.control.MembershipGrpc;
 import io.refloat.protocol.control.RecordFilesReply;
 import io.refloat.protocol.control.RecordFilesRequest;
+import io.refloat.protocol.examination.ExaminationGrpc;
+import io.refloat.protocol.examination.RespondReply;
+import io.refloat.protocol.waves.WaveService;
 import io.refloat.simulation.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
@@ -57,6 +60,12 @@ public final class SimulatedServer {
   /** Whether it has stopped sending heartbeats, though it answers every call. */
   public boolean mute;
 
+  /** The longest that it keeps an examination's call waiting. */
+  public Duration dawdles = Duration.ZERO;
+
+  /** How often it has been told to prepare for a recovery. */
+  public int timesPrepared;
+
   private final World world;
   private final Address address;
   private final ActiveCoordinator coordinator;
@@ -71,13 +80,19 @@ public final class SimulatedServer {
     this.address = new Address(name, 1);
     this.coordinator = ActiveCoordinator.forServer(coordinators, node.network(), node);
     drafts = new DraftedOpens(node, Timeouts.DEFAULT);
-    node.network()
-        .listen(
-            address,
-            new Routes()
-                .add(HostingGrpc.getPrepareMethod(), it -> completedFuture(drafts.keep(it)))
-                .addBlocking(HostingGrpc.getCommandMethod(), node, it -> command(drafts.expand(it)))
-                .addBlocking(HostingGrpc.getAttendMethod(), node, this::attend));
+    Routes routes =
+        new Routes()
+            .add(
+                HostingGrpc.getPrepareMethod(),
+                it -> {
+                  timesPrepared++;
+                  return completedFuture(drafts.keep(it));
+                })
+            .add(ExaminationGrpc.getRespondMethod(), _ -> respond())
+            .addBlocking(HostingGrpc.getCommandMethod(), node, it -> command(drafts.expand(it)))
+            .addBlocking(HostingGrpc.getAttendMethod(), node, this::attend);
+    WaveService.addTo(routes, node.network(), node, Timeouts.DEFAULT);
+    node.network().listen(address, routes);
     node.start("main", this::live);
   }
 
@@ -91,6 +106,13 @@ public final class SimulatedServer {
 
   public void forgetDrafts() {
     drafts = new DraftedOpens(node, Timeouts.DEFAULT);
+  }
+
+  private CompletableFuture<RespondReply> respond() {
+    var reply = new CompletableFuture<RespondReply>();
+    Duration wait = dawdles.isZero() || node.random().nextBoolean() ? Duration.ZERO : dawdles;
+    node.after(wait, () -> reply.complete(RespondReply.getDefaultInstance()));
+    return reply;
   }
 
   private void live() {

@@ -9,7 +9,6 @@ import io.refloat.protocol.control.CommandReply;
 import io.refloat.protocol.control.CommandRequest;
 import io.refloat.protocol.control.CommandResult;
 import io.refloat.protocol.control.DeadLog;
-import io.refloat.protocol.control.FileChange;
 import io.refloat.protocol.control.RecordFilesReply;
 import io.refloat.protocol.control.RecordFilesRequest;
 import io.refloat.protocol.control.ShardCommand;
@@ -117,10 +116,9 @@ public final class StandIn {
                 it -> it.isServing() && it.table == table && it.range.clippedTo(range).isPresent());
   }
 
-  void report(FileChange change, Runnable recorded) {
+  void report(RecordFilesRequest request, Runnable recorded) {
     record
-        .apply(
-            RecordFilesRequest.newBuilder().setIncarnation(incarnation).addChanges(change).build())
+        .apply(request.toBuilder().setIncarnation(incarnation).build())
         .thenAccept(
             reply -> {
               if (reply.getRecorded(0)) {
@@ -149,7 +147,7 @@ public final class StandIn {
           case OPEN, OPEN_UNLISTED, INQUIRY -> open(command, request.getDeadLogsList());
           case FLUSH, COMPACT -> flush(command);
           case CLOSE -> close(command);
-          case KIND_NOT_SET -> throw new IllegalArgumentException("no command");
+          case PACKED_OPEN, KIND_NOT_SET -> throw new IllegalArgumentException("no command");
         };
     return done ? CommandResult.State.DONE : CommandResult.State.WORKING;
   }
@@ -189,8 +187,7 @@ public final class StandIn {
   private boolean close(ShardCommand command) {
     closedEpochs.add(command.getEpoch());
     HostedShard shard = byEpoch.get(command.getEpoch());
-    if (shard != null
-        && !shard.close(command.getClose().getDiscard(), command.getClose().getMayHandOver())) {
+    if (shard != null && !shard.close(command.getClose())) {
       return false;
     }
     byEpoch.remove(command.getEpoch());

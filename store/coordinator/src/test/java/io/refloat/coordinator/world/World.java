@@ -124,11 +124,18 @@ public final class World {
     return InlineSpans.entryOf(span).map(ByteString::copyFrom).map(handedOver::get);
   }
 
+  Optional<List<Edit>> checkpointedAs(long id) {
+    return Optional.of(id)
+        .filter(StorageLayout::isClosingCheckpoint)
+        .map(it -> read(StorageLayout.aheadFile(it, 1)));
+  }
+
   private Stream<Edit> editsOf(UnflushedWalRef log, ClusterState state) {
     return state
         .deadLog(log.server())
-        .filter(FencedWalState::isHandover)
+        .filter(FencedWalState::isInline)
         .flatMap(it -> handedOverIn(StateWire.deadLog(it, List.of()).getTail(0)))
+        .or(() -> checkpointedAs(log.server().value()))
         .orElseGet(() -> read(log.log()))
         .stream()
         .filter(it -> it.epoch() == log.epoch().value() && it.counter() > log.flushedThrough())

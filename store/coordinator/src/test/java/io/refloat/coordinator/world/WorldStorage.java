@@ -65,7 +65,8 @@ public final class WorldStorage implements SharedStorage {
   }
 
   private static boolean isServers(String name) {
-    return StorageLayout.FOLDERS.stream().anyMatch(name::startsWith);
+    return !name.startsWith(StorageLayout.SNAPSHOT_MANIFESTS)
+        && StorageLayout.FOLDERS.stream().anyMatch(name::startsWith);
   }
 
   @Override

@@ -175,6 +175,15 @@ final class OpenTransaction<S, C, E> implements Transaction<S, C, E> {
   }
 
   @Override
+  public <P> List<P> live(Class<P> kind) {
+    return core.scheduler.all().stream()
+        .map(run -> run.definition.procedure())
+        .filter(kind::isInstance)
+        .map(kind::cast)
+        .toList();
+  }
+
+  @Override
   public void confirmAttended(ProcedureId id) {
     if (awaitsSubmitter(id)) {
       RunningProcedure<S, C, E> run = core.scheduler.get(id);

@@ -58,6 +58,11 @@ final class StepOutput<S, C, E> implements Step<S, C, E> {
   }
 
   @Override
+  public String submitter() {
+    return run.progress.submitter();
+  }
+
+  @Override
   public S state() {
     return ledger.state();
   }

@@ -17,14 +17,12 @@ import java.time.Duration;
  * @param layout where on shared storage the log is
  * @param snapshotEvery the records between snapshots, or for each 64 MiB of a larger one, where a
  *     heartbeat or 512 bytes count as one more; or 0 to write none
- * @param truncate whether what lies before the last snapshot but one is dropped
  */
 public record RunnerSettings(
     String name,
     ProcedureLogPaths layout,
     Timeouts timeouts,
     long snapshotEvery,
-    boolean truncate,
     Retention retention) {
   public static final long USUAL_SNAPSHOT_EVERY = 100_000;
 
@@ -44,29 +42,24 @@ public record RunnerSettings(
   public static RunnerSettings named(String name) {
     var layout = ProcedureLogPaths.DEFAULT;
     var retention = Retention.within(Runtime.getRuntime().maxMemory());
-    return new RunnerSettings(
-        name, layout, Timeouts.DEFAULT, USUAL_SNAPSHOT_EVERY, true, retention);
+    return new RunnerSettings(name, layout, Timeouts.DEFAULT, USUAL_SNAPSHOT_EVERY, retention);
   }
 
   public RunnerSettings withDirectory(StoragePath directory) {
     return new RunnerSettings(
-        name, new ProcedureLogPaths(directory), timeouts, snapshotEvery, truncate, retention);
+        name, new ProcedureLogPaths(directory), timeouts, snapshotEvery, retention);
   }
 
   public RunnerSettings withTimeouts(Timeouts limits) {
-    return new RunnerSettings(name, layout, limits, snapshotEvery, truncate, retention);
+    return new RunnerSettings(name, layout, limits, snapshotEvery, retention);
   }
 
   public RunnerSettings withSnapshotEvery(long records) {
-    return new RunnerSettings(name, layout, timeouts, records, truncate, retention);
-  }
-
-  public RunnerSettings withTruncation(boolean on) {
-    return new RunnerSettings(name, layout, timeouts, snapshotEvery, on, retention);
+    return new RunnerSettings(name, layout, timeouts, records, retention);
   }
 
   public RunnerSettings withRetention(Retention kept) {
-    return new RunnerSettings(name, layout, timeouts, snapshotEvery, truncate, kept);
+    return new RunnerSettings(name, layout, timeouts, snapshotEvery, kept);
   }
 
   Duration heartbeat() {

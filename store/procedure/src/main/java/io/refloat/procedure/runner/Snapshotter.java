@@ -45,7 +45,14 @@ final class Snapshotter<S, C, E> implements AutoCloseable {
 
   Snapshotter(Context<S, C, E> context, Claim<S, C, E> claim) {
     this.context = context;
-    this.archive = context.archive();
+    ProcedureStore<S, C, E> shared = context.archive();
+    this.archive =
+        new ProcedureStore<>(
+            shared.environment(),
+            shared.storage(),
+            shared.layout(),
+            new PacedDomain<>(shared.domain(), shared.environment()),
+            shared.retention());
     this.generation = claim.generation();
     this.ownLog = claim.log();
     this.dueAt = context.settings().snapshotEvery();
@@ -130,9 +137,7 @@ final class Snapshotter<S, C, E> implements AutoCloseable {
             recordsUntilNext(context.settings().snapshotEvery(), archive.writeSnapshot(replica));
         newest = replica.position();
         context.counters().snapshotsWritten.incrementAndGet();
-        if (context.settings().truncate()) {
-          archive.dropBefore(base, generation, ownLog);
-        }
+        archive.dropBefore(base, generation, ownLog);
       }
       return true;
     } catch (RuntimeException e) {

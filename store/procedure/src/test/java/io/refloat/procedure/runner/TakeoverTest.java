@@ -10,6 +10,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.refloat.knownbug.KnownBug;
 import io.refloat.procedure.NotActiveException;
 import io.refloat.procedure.lab.Lab;
 import io.refloat.procedure.lab.Script;
@@ -207,6 +208,26 @@ class TakeoverTest {
           assertThat(first.isActive()).isTrue();
           first.node().kill();
           assertThat(blind.notes()).containsExactly("by a");
+        });
+  }
+
+  @Test
+  @KnownBug(id = "CO8", failsWith = "whether any process is active")
+  void aStandbyThatCanNeverReadEitherLogLeavesTheActiveProcessAlone() {
+    Simulation.run(
+        1,
+        simulation -> {
+          var fleet = new Fleet(simulation);
+          Member first = fleet.startActive("a");
+          Faults unreadable = Faults.on(Call.READ_LOG, "", new Fate.Refuse());
+          first.storage().inject(unreadable);
+          Member blind = fleet.start("b", _ -> unreadable);
+
+          fleet.pass(ofMinutes(2));
+
+          assertThat(first.isActive() || blind.isActive())
+              .as("whether any process is active")
+              .isTrue();
         });
   }
 

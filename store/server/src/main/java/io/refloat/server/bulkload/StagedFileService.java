@@ -7,6 +7,7 @@ import io.refloat.protocol.ActiveCoordinator;
 import io.refloat.protocol.Limits;
 import io.refloat.protocol.Routes;
 import io.refloat.protocol.StorageLayout;
+import io.refloat.protocol.access.Level;
 import io.refloat.protocol.bulkload.AppendCellsReply;
 import io.refloat.protocol.bulkload.AppendCellsRequest;
 import io.refloat.protocol.bulkload.RecordStagedFileRequest;
@@ -14,12 +15,17 @@ import io.refloat.protocol.bulkload.RenewLoadReply;
 import io.refloat.protocol.bulkload.RenewLoadRequest;
 import io.refloat.protocol.bulkload.StagedFilesGrpc;
 import io.refloat.protocol.bulkload.StagingGrpc;
+import io.refloat.protocol.security.AccessControl;
+import io.refloat.protocol.security.CertificateHolder;
+import io.refloat.protocol.security.Rights;
 import io.refloat.server.hosting.ControlWire;
 import io.refloat.server.hosting.HostedShard;
 import io.refloat.server.hosting.HostedShardId;
 import io.refloat.server.lifecycle.ServerClock;
 import io.refloat.server.lifecycle.TimeChecks;
 import io.refloat.server.rpc.DataService;
+import io.refloat.server.scheduling.RequestScheduler;
+import io.refloat.server.tenants.AccessChecks;
 import io.refloat.shard.Shard;
 import io.refloat.shard.budget.MemoryBudget;
 import io.refloat.shard.model.FileRef;
@@ -52,11 +58,13 @@ public final class StagedFileService {
   private static final Duration PATIENCE = Limits.CALL_TIMEOUT.multipliedBy(3);
 
   private final Supplier<DataService.@Nullable Desk> desk;
+  private final AccessChecks access;
   private final ServerClock clock;
   private final TimeChecks time;
   private final SharedStorage storage;
   private final ActiveCoordinator coordinator;
   private final MemoryBudget budget;
+  private final RequestScheduler scheduler;
   private final Environment environment;
   private final Semaphore room = new Semaphore(MOST_OPEN_FILES);
 
@@ -72,18 +80,22 @@ public final class StagedFileService {
 
   public StagedFileService(
       Supplier<DataService.@Nullable Desk> desk,
+      AccessChecks access,
       ServerClock clock,
       TimeChecks time,
       SharedStorage storage,
       ActiveCoordinator coordinator,
       MemoryBudget budget,
+      RequestScheduler scheduler,
       Environment environment) {
     this.desk = desk;
+    this.access = access;
     this.clock = clock;
     this.time = time;
     this.storage = storage;
     this.coordinator = coordinator;
     this.budget = budget;
+    this.scheduler = scheduler;
     this.environment = environment;
   }
 
@@ -91,20 +103,44 @@ public final class StagedFileService {
     routes.add(
         StagedFilesGrpc.getAppendMethod(),
         arrivingBytes,
-        request ->
-            CompletableFuture.supplyAsync(
-                () -> answer(request), work -> environment.startDedicated("stage-file", work)));
+        request -> {
+          Rights rights = access.ofPeer();
+          rights.requireOwningAny();
+          String caller =
+              AccessControl.caller().map(CertificateHolder::name).orElse(request.getCaller());
+          var pace = new LoadPace(scheduler.limits(), caller, environment);
+          return CompletableFuture.supplyAsync(
+              () -> answer(request, rights, pace),
+              work -> environment.startDedicated("stage-file", work));
+        });
   }
 
-  private AppendCellsReply answer(AppendCellsRequest request) {
+  private AppendCellsReply answer(AppendCellsRequest request, Rights rights, LoadPace pace) {
+    int bytes = request.getCells().size();
+    if (!pace.await(bytes, request.getChunk() == 0)) {
+      return busy(request, "the caller is at its limit on writes");
+    }
+    DataService.Desk current = desk.get();
+    long table =
+        current == null ? RequestScheduler.NO_TABLE : current.tableOf(request.getShardId());
+    try (var _ = scheduler.admitChunk(pace.caller(), table, bytes)) {
+      return answer(request, rights);
+    }
+  }
+
+  private static AppendCellsReply busy(AppendCellsRequest request, String why) {
+    if (!request.getTakesTurns()) {
+      throw unavailable(why);
+    }
+    return AppendCellsReply.newBuilder().setBusy(true).build();
+  }
+
+  private AppendCellsReply answer(AppendCellsRequest request, Rights rights) {
     long heapBytes = (long) HEAP_PER_CHUNK_BYTE * request.getCells().size();
     try (var _ = budget.reserve(MemoryBudget.Use.COMPACTION, heapBytes)) {
-      return AppendCellsReply.newBuilder().setFile(append(request)).build();
+      return AppendCellsReply.newBuilder().setFile(append(request, rights)).build();
     } catch (BusyException _) {
-      if (!request.getTakesTurns()) {
-        throw unavailable("the server is writing " + MOST_OPEN_FILES + " such files already");
-      }
-      return AppendCellsReply.newBuilder().setBusy(true).build();
+      return busy(request, "the server is writing " + MOST_OPEN_FILES + " such files already");
     } catch (StorageException e) {
       throw e.reason() == StorageException.Reason.FULL
           ? full()
@@ -120,11 +156,12 @@ public final class StagedFileService {
     }
   }
 
-  private long append(AppendCellsRequest request) throws InterruptedException, ExecutionException {
+  private long append(AppendCellsRequest request, Rights rights)
+      throws InterruptedException, ExecutionException {
     boolean isFirst = request.getChunk() == 0;
     long file = isFirst ? environment.secureRandom().nextLong(Long.MAX_VALUE) : request.getFile();
     var chunk = new Chunk(request.getLoad(), file, request.getChunk());
-    StagedFileWriter writer = isFirst ? open(request, file) : waiting.remove(chunk);
+    StagedFileWriter writer = isFirst ? open(request, file, rights) : waiting.remove(chunk);
     if (writer == null) {
       throw unavailable("the server has given that file up");
     }
@@ -148,10 +185,11 @@ public final class StagedFileService {
     return file;
   }
 
-  private StagedFileWriter open(AppendCellsRequest request, long file)
+  private StagedFileWriter open(AppendCellsRequest request, long file, Rights rights)
       throws InterruptedException, ExecutionException {
     var renewal = RenewLoadRequest.newBuilder().setLoad(request.getLoad()).build();
     RenewLoadReply load = coordinator.call(StagingGrpc.getRenewMethod(), renewal, PATIENCE).get();
+    rights.require(Level.OWN, load.getSchema().getName());
     DataService.Desk current = desk.get();
     HostedShard hosted =
         current == null ? null : current.shards().find(new HostedShardId(request.getShardId()));

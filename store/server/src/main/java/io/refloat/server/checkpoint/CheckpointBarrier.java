@@ -2,7 +2,6 @@ package io.refloat.server.checkpoint;
 
 import io.refloat.environment.Environment;
 import io.refloat.server.hosting.HostedShard;
-import io.refloat.server.hosting.HostedShards;
 import io.refloat.server.wal.WalPosition;
 import io.refloat.server.wal.WriteAheadLog;
 import io.refloat.shard.PendingSeal;
@@ -10,12 +9,14 @@ import io.refloat.shard.SealedRuns;
 import io.refloat.shard.Shard;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CancellationException;
+import java.util.function.Supplier;
 
 /**
- * All of a server's shards, sealed. Every edit before {@code tail} is in one of their runs or in a
- * flush that has been written, though perhaps not yet recorded.
+ * A server's shards, sealed. Every edit before {@code tail} is in one of their runs or in a flush
+ * that has been written, though perhaps not yet recorded.
  */
 record CheckpointBarrier(WalPosition tail, List<Part> parts) {
   private static final Duration LOOK_FOR_RECORDS_EVERY = Duration.ofMillis(20);
@@ -44,11 +45,12 @@ record CheckpointBarrier(WalPosition tail, List<Part> parts) {
    *
    * @throws CancellationException if a shard has been dropped with edits that only the log has
    */
-  static CheckpointBarrier of(HostedShards shards, WriteAheadLog log) throws InterruptedException {
+  static CheckpointBarrier of(Supplier<? extends Collection<HostedShard>> shards, WriteAheadLog log)
+      throws InterruptedException {
     // The end is read first: a shard that the loop finds not yet serving writes only after that.
     WalPosition tail = log.end();
     var begun = new ArrayList<Begun>();
-    for (HostedShard hosted : shards.all()) {
+    for (HostedShard hosted : shards.get()) {
       if (hosted.hasServed()) {
         Shard shard = hosted.loaded();
         if (shard == null) {

@@ -25,9 +25,8 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lays out the one file of a round: the runs that no earlier file has, those of {@link
- * SparseCheckpoints}, the {@link HotBlockLists} that no file of those runs has, and then the
- * manifest.
+ * Lays out the one file of a round: the runs and the {@link ShardOutlines} that no earlier file
+ * has, or only one of the {@link SparseCheckpoints}, and then the manifest.
  */
 final class CheckpointWriter {
   private final long number;
@@ -35,30 +34,37 @@ final class CheckpointWriter {
   private final Map<Long, Locator> locators = new HashMap<>();
   private final SequencedMap<Long, Locator> earlierFiles = new LinkedHashMap<>();
   private final SequencedMap<Epoch, Listing> epochs = new LinkedHashMap<>();
+  private final SequencedMap<Epoch, PlacedList> placedLists = new LinkedHashMap<>();
+  private final List<byte[]> newLists = new ArrayList<>();
   private final List<SortedRun> newRuns = new ArrayList<>();
   private final Map<Long, Long> fileBytes;
   private final Set<Long> sparse;
   private long length;
   private final Written recorded;
-  private final SequencedMap<Epoch, byte[]> hotLists;
+  private final SequencedMap<Epoch, byte[]> outlines;
 
   /**
    * A manifest that is on storage.
    *
-   * @param fileBytes of runs in each of its files, needed or not
-   * @param hotLists the contents of those that the manifest refers to
+   * @param fileBytes of runs and outlines in each of its files, needed or not
+   * @param outlines the contents of those that the manifest refers to
    */
   record Written(
       CheckpointManifest manifest,
       ManifestLocation place,
       Map<Long, Long> fileBytes,
-      Map<Epoch, byte[]> hotLists) {
+      Map<Epoch, byte[]> outlines) {
     static Written nothing() {
       return new Written(
           CheckpointManifest.empty(),
           new ManifestLocation(0, Locator.NONE, 0, 0),
           Map.of(),
           Map.of());
+    }
+
+    /** For a round that is to write all outlines again. */
+    Written withoutOutlines() {
+      return new Written(manifest, place, fileBytes, Map.of());
     }
   }
 
@@ -67,10 +73,10 @@ final class CheckpointWriter {
       long number,
       CheckpointBarrier cut,
       Written recorded,
-      SequencedMap<Epoch, byte[]> hotLists,
+      SequencedMap<Epoch, byte[]> outlines,
       boolean hasRoom) {
     this.recorded = recorded;
-    this.hotLists = hotLists;
+    this.outlines = outlines;
     this.number = number;
     this.before = recorded.manifest();
     locators.putAll(before.earlierFiles());
@@ -78,16 +84,24 @@ final class CheckpointWriter {
     fileBytes = recorded.fileBytes();
     sparse = hasRoom ? SparseCheckpoints.choose(neededBytesByFile(cut), fileBytes) : Set.of();
     cut.parts().forEach(part -> list(part.hosted().epoch(), part.sealed()));
+    outlines.forEach((epoch, list) -> placedLists.put(epoch, place(epoch, list)));
   }
 
   private Map<Long, Long> neededBytesByFile(CheckpointBarrier cut) {
     var needed = new TreeMap<Long, Long>();
     for (CheckpointBarrier.Part part : cut.parts()) {
-      for (SortedRun run : part.sealed().runs()) {
-        PlacedRun old = find(run, before.of(part.hosted().epoch()));
-        if (old != null) {
-          needed.merge(old.file(), (long) run.outline().bytes(), Long::sum);
+      Listing listed = before.of(part.hosted().epoch());
+      for (PlacedRun old : listed.runs()) {
+        if (hasSameEdits(listed, part.sealed())
+            || part.sealed().runs().stream().anyMatch(it -> it.outline().equals(old.outline()))) {
+          needed.merge(old.file(), (long) old.outline().bytes(), Long::sum);
         }
+      }
+    }
+    for (Epoch epoch : outlines.keySet()) {
+      PlacedList old = findList(epoch);
+      if (old != null) {
+        needed.merge(old.file(), (long) old.bytes(), Long::sum);
       }
     }
     return needed;
@@ -95,61 +109,80 @@ final class CheckpointWriter {
 
   /** Whether its manifest would say anything that the one before does not. */
   boolean hasNews() {
-    return !epochs.equals(before.epochs())
-        || !hotLists.keySet().stream().allMatch(this::hasSameList);
+    return !epochs.equals(before.epochs()) || !placedLists.equals(before.outlines());
   }
 
   Written writeTo(FileWriter file) {
     newRuns.forEach(run -> run.writeTo(file));
-    long runBytes = length;
-    var manifest = new CheckpointManifest(earlierFiles, epochs, writeHotLists(file));
+    newLists.forEach(list -> file.write(ByteBuffer.wrap(list)));
+    var manifest = new CheckpointManifest(earlierFiles, epochs, placedLists);
     byte[] bytes = manifest.encode();
     file.write(ByteBuffer.wrap(bytes));
     file.write(CheckpointManifest.trailer(bytes.length));
     var sizes = new HashMap<>(fileBytes);
     sizes.keySet().retainAll(earlierFiles.keySet());
-    sizes.put(number, runBytes);
+    sizes.put(number, length);
     return new Written(
         manifest,
         new ManifestLocation(number, file.commit(), length, bytes.length),
         sizes,
-        hotLists);
+        outlines);
   }
 
-  /** A list never keeps a file: if no run does, the list is written again. */
-  private SequencedMap<Epoch, PlacedList> writeHotLists(FileWriter file) {
-    var placed = new LinkedHashMap<Epoch, PlacedList>();
-    hotLists.forEach(
-        (epoch, list) -> {
-          PlacedList old = before.hotLists().get(epoch);
-          if (old != null && earlierFiles.containsKey(old.file()) && hasSameList(epoch)) {
-            placed.put(epoch, old);
-          } else {
-            placed.put(epoch, new PlacedList(number, length, list.length));
-            file.write(ByteBuffer.wrap(list));
-            length += list.length;
-          }
-        });
+  private PlacedList place(Epoch epoch, byte[] list) {
+    PlacedList old = findList(epoch);
+    if (old != null && keeps(old.file())) {
+      return old;
+    }
+    var placed = new PlacedList(number, length, list.length);
+    newLists.add(list);
+    length += list.length;
     return placed;
   }
 
-  private boolean hasSameList(Epoch epoch) {
-    return Arrays.equals(hotLists.get(epoch), recorded.hotLists().get(epoch));
+  private @Nullable PlacedList findList(Epoch epoch) {
+    return Arrays.equals(outlines.get(epoch), recorded.outlines().get(epoch))
+        ? before.outlines().get(epoch)
+        : null;
+  }
+
+  /** Refers to an earlier file, unless that is to go. */
+  private boolean keeps(long file) {
+    if (sparse.contains(file)) {
+      return false;
+    }
+    earlierFiles.put(file, requireNonNull(locators.get(file)));
+    return true;
   }
 
   private void list(Epoch epoch, SealedRuns sealed) {
+    Listing listed = before.of(epoch);
+    if (hasSameEdits(listed, sealed)
+        && listed.runs().stream().noneMatch(it -> sparse.contains(it.file()))) {
+      listed.runs().forEach(it -> keeps(it.file()));
+      epochs.put(epoch, listed);
+      return;
+    }
     var runs = new ArrayList<PlacedRun>();
-    sealed.runs().forEach(run -> runs.add(place(run, before.of(epoch))));
+    sealed.runs().forEach(run -> runs.add(place(run, listed)));
     var listing = new Listing(sealed.flushedThrough(), runs);
     if (!listing.equals(Listing.NOTHING)) {
       epochs.put(epoch, listing);
     }
   }
 
+  /** If so, the runs have at most been merged, which is not worth storing until the next edit. */
+  private static boolean hasSameEdits(Listing listed, SealedRuns sealed) {
+    return !listed.runs().isEmpty()
+        && !sealed.runs().isEmpty()
+        && listed.flushedThrough() == sealed.flushedThrough()
+        && listed.runs().getLast().outline().through()
+            == sealed.runs().getLast().outline().through();
+  }
+
   private PlacedRun place(SortedRun run, Listing listed) {
     PlacedRun old = find(run, listed);
-    if (old != null && !sparse.contains(old.file())) {
-      earlierFiles.put(old.file(), requireNonNull(locators.get(old.file())));
+    if (old != null && keeps(old.file())) {
       return old;
     }
     var placed = new PlacedRun(run.outline(), number, length);

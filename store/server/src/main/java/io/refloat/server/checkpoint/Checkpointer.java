@@ -7,7 +7,7 @@ import io.refloat.server.checkpoint.CheckpointWriter.Written;
 import io.refloat.server.hosting.HostedShards;
 import io.refloat.server.hosting.HostingContext;
 import io.refloat.server.wal.WalPosition;
-import io.refloat.shard.file.BlockCache;
+import io.refloat.shard.model.Epoch;
 import io.refloat.storage.FileWriter;
 import io.refloat.storage.SharedStorage;
 import io.refloat.storage.StorageException;
@@ -15,6 +15,7 @@ import io.refloat.storage.StoragePath;
 import io.refloat.storage.StorageSpace;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.concurrent.CancellationException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,12 +28,15 @@ import org.slf4j.LoggerFactory;
 public final class Checkpointer {
   private static final Logger log = LoggerFactory.getLogger(Checkpointer.class);
 
+  /** New outlines alone bring a round after so many, since shards are opened by the hundred. */
+  private static final int INTERVALS_FOR_OUTLINES = 5;
+
   private final long incarnation;
   private final HostedShards shards;
   private final HostingContext host;
   private final SharedStorage storage;
   private final Environment environment;
-  private final HotBlockLists hotLists;
+  private final ShardOutlines outlines;
 
   private final RecoveryWarmup warmup = new RecoveryWarmup();
   private Written recorded = Written.nothing();
@@ -54,8 +58,8 @@ public final class Checkpointer {
       HostedShards shards,
       HostingContext host,
       SharedStorage storage,
-      BlockCache cache) {
-    this.hotLists = new HotBlockLists(cache);
+      long outlineBytes) {
+    this.outlines = new ShardOutlines(shards, host.lifetime(), outlineBytes);
     this.incarnation = incarnation;
     this.shards = shards;
     this.host = host;
@@ -89,7 +93,7 @@ public final class Checkpointer {
     for (long waited = 1; !host.lifetime().isOver(); waited++) {
       long before = host.log().end().offset();
       environment.sleep(pace.interval());
-      hotLists.intervalPassed();
+      outlines.update(pace.interval().dividedBy(4));
       long end = host.log().end().offset();
       long flushed = shards.oldestNeededIn(host.log()).offset();
       // A round that adds next to nothing still lets go of the runs of all that has been flushed or
@@ -109,6 +113,7 @@ public final class Checkpointer {
                   || (cheap
                       && (outlived
                           || renew
+                          || (!mayYield && outlines.hasNews() && waited >= INTERVALS_FOR_OUTLINES)
                           || (!mayYield && flushed - flushedOffset >= pace.bytes())));
       if (due && tryRound(renew)) {
         flushesObeyed = obeyed;
@@ -142,11 +147,11 @@ public final class Checkpointer {
 
   /** Null if nothing has changed since the last round, unless it is to {@code renew} that. */
   private @Nullable Unreported write(boolean renew) throws InterruptedException {
-    CheckpointBarrier cut = CheckpointBarrier.of(shards, host.log());
+    CheckpointBarrier cut = CheckpointBarrier.of(shards::all, host.log());
     boolean hasRoom = !storage.space().isFull();
-    var file =
-        new CheckpointWriter(
-            ++lastFile, cut, recorded, hasRoom ? hotLists.at(cut) : new LinkedHashMap<>(), hasRoom);
+    SequencedMap<Epoch, byte[]> lists = hasRoom ? outlines.at(cut) : new LinkedHashMap<>();
+    Written before = renew ? recorded.withoutOutlines() : recorded;
+    var file = new CheckpointWriter(++lastFile, cut, before, lists, hasRoom);
     if (!renew && !file.hasNews() && cut.tail().offset() == tail.offset()) {
       return null;
     }

@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.collect.EvictingQueue;
 import io.refloat.environment.Deadline;
 import io.refloat.environment.Environment;
-import io.refloat.protocol.DraftedOpens;
 import io.refloat.protocol.control.CommandReply;
 import io.refloat.protocol.control.CommandRequest;
 import io.refloat.protocol.control.CommandResult;
@@ -135,7 +134,7 @@ public final class CommandHandler {
     for (ShardCommand open : request.getOpensList()) {
       shards.expect(new HostedShardId(open.getShardId()), opener.longestHold());
     }
-    opener.preparer().prepare(DraftedOpens.withoutDraft(request));
+    opener.prepare(request);
   }
 
   /** Not by {@code allOf}, which would leave something on every slow command at each repeat. */
@@ -188,7 +187,8 @@ public final class CommandHandler {
                 command.getClose().getDiscard()
                     ? discard(command, generation)
                     : close(command, generation);
-            case KIND_NOT_SET -> failed("the command is of no kind that this server knows");
+            case PACKED_OPEN, KIND_NOT_SET ->
+                failed("the command is of no kind that this server knows");
           });
     }
     if (!openings.commands.isEmpty()) {
@@ -292,7 +292,7 @@ public final class CommandHandler {
       return completedFuture(CommandOutcome.DONE);
     }
     return shard.close(
-        command.getClose().getMayHandOver(),
+        command.getClose(),
         () -> {
           shards.remove(shard);
           host.reports().closed(command, generation);

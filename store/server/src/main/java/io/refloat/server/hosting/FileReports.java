@@ -8,9 +8,12 @@ import io.refloat.environment.Signal;
 import io.refloat.protocol.ActiveCoordinator;
 import io.refloat.protocol.OpenSources;
 import io.refloat.protocol.control.ClosedEpoch;
+import io.refloat.protocol.control.ClosingCheckpoint;
 import io.refloat.protocol.control.CountReferencesReply;
 import io.refloat.protocol.control.CountReferencesRequest;
 import io.refloat.protocol.control.FileChange;
+import io.refloat.protocol.control.HeartbeatReply;
+import io.refloat.protocol.control.HeartbeatRequest;
 import io.refloat.protocol.control.ListShardFilesReply;
 import io.refloat.protocol.control.ListShardFilesRequest;
 import io.refloat.protocol.control.MembershipGrpc;
@@ -27,12 +30,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -61,6 +67,7 @@ public final class FileReports {
 
   private final Map<Long, Queue<Report>> byEpoch = new LinkedHashMap<>(); // guarded by this
   private final Queue<Recorded> recent = new ConcurrentLinkedQueue<>();
+  private volatile boolean hadClosesKeptBack;
 
   public FileReports(
       long incarnation, ActiveCoordinator coordinator, RetryPatience patience, Lifetime lifetime) {
@@ -91,6 +98,15 @@ public final class FileReports {
                     timeout),
             List.of())
         .getRecorded();
+  }
+
+  /** The same. The flushes that its runs follow must have been recorded. */
+  public boolean record(ClosingCheckpoint closing) throws InterruptedException {
+    return !sendUntilAnswered(
+            timeout -> record(RecordFilesRequest.newBuilder().setClosing(closing), timeout),
+            closing.getPartsList().stream().map(ClosingCheckpoint.Part::getEpoch).toList())
+        .getRecordedList()
+        .contains(false);
   }
 
   /** Blocks, and tries only once: an open that fails is sent again. */
@@ -170,13 +186,38 @@ public final class FileReports {
         new Recorded(repeat, epochs, lifetime.environment().nanos(), new AtomicLong(generation)));
   }
 
-  /** The coordinator has outlived what it recorded before then, so storage knows of that too. */
-  public void settledBefore(long nanos) {
+  /** Says which generation the heartbeat is for, and whether that has more to hear. */
+  public HeartbeatRequest withRepeats(HeartbeatRequest heartbeat) {
     long generation = coordinator.generation();
-    recent.removeIf(it -> it.generation().get() == generation && it.nanos() - nanos < 0);
-    if (recent.stream().anyMatch(it -> it.generation().get() < generation)) {
+    return heartbeat.toBuilder()
+        .setGeneration(generation)
+        .setOwesReports(owesAny(generation))
+        .setHadClosesKeptBack(hadClosesKeptBack)
+        .build();
+  }
+
+  /**
+   * The coordinator has outlived what it recorded before then, so storage knows of that too. It may
+   * have kept back what was repeated to it, which only the reply to a later heartbeat shows.
+   */
+  public void settledBefore(long nanos, HeartbeatRequest sent, HeartbeatReply reply) {
+    long generation = coordinator.generation();
+    if (sent.getGeneration() == generation && !sent.getOwesReports()) {
+      Set<Long> keptBack = Set.copyOf(reply.getKeptBackEpochsList());
+      hadClosesKeptBack = !keptBack.isEmpty();
+      recent.removeIf(
+          it ->
+              it.generation().get() == generation
+                  && it.nanos() - nanos < 0
+                  && !it.concernsAnyOf(keptBack));
+    }
+    if (owesAny(generation)) {
       work.raise();
     }
+  }
+
+  private boolean owesAny(long generation) {
+    return recent.stream().anyMatch(it -> it.generation().get() < generation);
   }
 
   private void reportUntilOver() throws InterruptedException {
@@ -207,22 +248,42 @@ public final class FileReports {
     return batch;
   }
 
+  /** A successor that has lost a close would record a compaction that came too late for it. */
   private RecordFilesReply send(List<Report> batch) throws InterruptedException {
     List<FileChange> changes = batch.stream().map(Report::change).toList();
     return sendUntilAnswered(
-        timeout -> record(RecordFilesRequest.newBuilder().addAllChanges(changes), timeout),
-        changes.stream().map(FileChange::getEpoch).toList());
+        callWith(changes),
+        changes.stream().map(FileChange::getEpoch).toList(),
+        reply ->
+            callWith(
+                IntStream.range(0, changes.size())
+                    .filter(reply::getRecorded)
+                    .mapToObj(changes::get)
+                    .toList()));
+  }
+
+  private Function<Duration, CompletableFuture<RecordFilesReply>> callWith(
+      List<FileChange> changes) {
+    return timeout -> record(RecordFilesRequest.newBuilder().addAllChanges(changes), timeout);
   }
 
   private <R> R sendUntilAnswered(Function<Duration, CompletableFuture<R>> call, List<Long> epochs)
       throws InterruptedException {
+    return sendUntilAnswered(call, epochs, _ -> call);
+  }
+
+  private <R> R sendUntilAnswered(
+      Function<Duration, CompletableFuture<R>> call,
+      List<Long> epochs,
+      Function<R, Function<Duration, CompletableFuture<R>>> toRepeat)
+      throws InterruptedException {
     while (true) {
       long generation = repeatToSuccessor();
       try {
-        R reply = callUntilAnswered(call);
+        R reply = callUntilAnswered(call, () -> false);
         // A successor's answer counts only once it has heard what came before.
         if (generation == coordinator.generation()) {
-          keep(new Repeat.Call<>(call), epochs, generation);
+          keep(new Repeat.Call<>(toRepeat.apply(reply)), epochs, generation);
           return reply;
         }
       } catch (ExecutionException e) {
@@ -236,10 +297,20 @@ public final class FileReports {
 
   /** Returns the generation that has now heard every earlier report. */
   private long repeatToSuccessor() throws InterruptedException {
-    long generation = coordinator.generation();
+    long generation;
+    do {
+      generation = coordinator.generation();
+      repeatTo(generation);
+    } while (generation != coordinator.generation());
+    return generation;
+  }
+
+  /** Stops at a further takeover, since an open would wait for closes that only this one heard. */
+  private void repeatTo(long generation) throws InterruptedException {
+    BooleanSupplier isSucceeded = () -> generation != coordinator.generation();
     var owed = new ArrayDeque<>(recent);
     owed.removeIf(it -> it.generation().get() >= generation);
-    while (!owed.isEmpty()) {
+    while (!owed.isEmpty() && !isSucceeded.getAsBoolean()) {
       var sent = new ArrayList<Recorded>();
       var closes = RecordFilesRequest.newBuilder();
       while (sent.size() < CHANGES_PER_CALL
@@ -258,24 +329,28 @@ public final class FileReports {
         sent.add(owed.remove());
       }
       try {
-        callUntilAnswered(call.make());
+        callUntilAnswered(call.make(), isSucceeded);
       } catch (ExecutionException e) {
+        if (isSucceeded.getAsBoolean()) {
+          return;
+        }
         log.warn("The new coordinator refuses a report that was recorded: {}", e.getMessage());
       }
       sent.forEach(it -> it.generation().set(generation));
     }
-    return generation;
   }
 
-  /** Throws only if the coordinator finds the request invalid. */
-  private <R> R callUntilAnswered(Function<Duration, CompletableFuture<R>> call)
+  /** Throws only if the coordinator finds the request invalid, or no answer is wanted any more. */
+  private <R> R callUntilAnswered(
+      Function<Duration, CompletableFuture<R>> call, BooleanSupplier isUnwanted)
       throws InterruptedException, ExecutionException {
     Environment environment = lifetime.environment();
     for (int failures = 1; ; failures++) {
       try {
         return patience.call(environment, call).get();
       } catch (ExecutionException e) {
-        if (Status.fromThrowable(e).getCode() == Status.Code.INVALID_ARGUMENT) {
+        if (Status.fromThrowable(e).getCode() == Status.Code.INVALID_ARGUMENT
+            || isUnwanted.getAsBoolean()) {
           throw e;
         }
         if (failures == 1) {
@@ -286,7 +361,13 @@ public final class FileReports {
     }
   }
 
-  private record Recorded(Repeat repeat, List<Long> epochs, long nanos, AtomicLong generation) {}
+  private record Recorded(Repeat repeat, List<Long> epochs, long nanos, AtomicLong generation) {
+    boolean concernsAnyOf(Set<Long> wanted) {
+      return repeat instanceof Repeat.Close(var close, _)
+          ? wanted.contains(close.getEpoch())
+          : epochs.stream().anyMatch(wanted::contains);
+    }
+  }
 
   /** Closes that follow each other are repeated in one call. */
   private sealed interface Repeat {

@@ -111,6 +111,11 @@ public final class FlushTracker {
     return backlog.lastCounter() - recorded.counter() + (recorded.inheritance() ? 0 : replayEdits);
   }
 
+  /** That of the last edit which has been logged. */
+  public long lastCounter() {
+    return backlog.lastCounter();
+  }
+
   /** Whether this epoch's edits up to {@code counter} are in recorded files. */
   public synchronized boolean hasRecorded(long counter) {
     return recorded.counter() >= counter;

@@ -1,15 +1,11 @@
 package io.refloat.server.hosting;
 
 import com.google.protobuf.ByteString;
-import io.refloat.environment.ClusterInstant;
-import io.refloat.protocol.StorageLayout;
+import io.refloat.protocol.control.Close;
 import io.refloat.protocol.control.Flush;
-import io.refloat.shard.Edit;
-import io.refloat.shard.FileChange;
 import io.refloat.shard.Shard;
 import io.refloat.shard.ShardHost;
 import io.refloat.shard.model.Epoch;
-import io.refloat.shard.model.FileRef;
 import io.refloat.shard.model.KeyRange;
 import io.refloat.shard.model.Schema;
 import io.refloat.storage.StoragePath;
@@ -47,7 +43,7 @@ public final class HostedShard {
   private final AtomicLong requests = new AtomicLong();
   private final CompletableFuture<CommandOutcome> opened = new CompletableFuture<>();
   private final CompletableFuture<CommandOutcome> closed = new CompletableFuture<>();
-  private final CompletableFuture<Boolean> heldUntil = opened.thenApply(_ -> true);
+  private volatile CompletableFuture<Boolean> heldUntil = opened.thenApply(_ -> true);
   private volatile @Nullable String overload;
   private final ShardCompactions compactions;
   private volatile Map<StoragePath, Integer> references = Map.of();
@@ -62,7 +58,9 @@ public final class HostedShard {
   private volatile @Nullable KeySample keySample;
   private volatile @Nullable RecentEdits recentEdits;
   private volatile boolean isHandedOver;
+  private volatile boolean awaitsCheckpoint;
   private volatile long openedNanos;
+  private volatile long firstAskedMicros;
   private boolean hasServed;
   private @Nullable Requested lastFlush;
   private @Nullable Requested lastCompaction;
@@ -114,6 +112,11 @@ public final class HostedShard {
     return openedNanos;
   }
 
+  /** When it began its first request, by the wall clock, or 0. */
+  public long firstAskedMicros() {
+    return firstAskedMicros;
+  }
+
   /** The shard, if it is in memory, whether it serves yet or not. */
   public @Nullable Shard loaded() {
     return loaded;
@@ -149,21 +152,21 @@ public final class HostedShard {
   }
 
   public void countRequest(byte[] key) {
-    requests.incrementAndGet();
+    if (requests.getAndIncrement() == 0 && firstAskedMicros == 0) {
+      firstAskedMicros = host.lifetime().environment().wallMicros();
+    }
     KeySample sample = keySample;
     if (sample != null) {
       sample.add(key);
     }
   }
 
-  /**
-   * The key that divides its load, or an empty one. Nothing is sampled until this is first called.
-   */
-  public synchronized byte[] divideLoad() {
+  /** Of the keys that it is asked for. Nothing is sampled until this is first called. */
+  public synchronized KeySample keySample() {
     if (keySample == null) {
       keySample = new KeySample();
     }
-    return keySample.divide();
+    return keySample;
   }
 
   /** The requests since the last call. */
@@ -188,6 +191,22 @@ public final class HostedShard {
 
   void setReferences(Map<StoragePath, Integer> counted) {
     references = counted;
+  }
+
+  Map<StoragePath, Integer> references() {
+    return references;
+  }
+
+  @Nullable RecentEdits recentEdits() {
+    return recentEdits;
+  }
+
+  void setLastReport(CompletableFuture<Boolean> isRecorded) {
+    lastReport = isRecorded;
+  }
+
+  boolean isGone() {
+    return phase == Phase.GONE;
   }
 
   ShardAssignment assignment() {
@@ -218,12 +237,21 @@ public final class HostedShard {
     return heldUntil;
   }
 
+  /** For one thread at a time. */
+  void endHold(boolean beginsAnother) {
+    CompletableFuture<Boolean> ended = heldUntil;
+    if (beginsAnother) {
+      heldUntil = opened.thenApply(_ -> true);
+    }
+    ended.complete(false);
+  }
+
   public synchronized boolean hasServed() {
     return hasServed;
   }
 
   ShardHost newShardHost(LongConsumer progress) {
-    return new Link(progress);
+    return new ShardLink(this, host, progress);
   }
 
   synchronized void load(Shard shard) {
@@ -255,7 +283,6 @@ public final class HostedShard {
       return CompletableFuture.completedFuture(new CommandOutcome.Failed("the shard is not open"));
     }
     if (lastFlush == null || lastFlush.request() != request) {
-
       CompletableFuture<Void> flushed = flushAll();
       if (purpose == Flush.Purpose.LOAD && shard.hasLoadedFiles()) {
         flushed = flushed.thenCompose(_ -> catchUp());
@@ -339,22 +366,23 @@ public final class HostedShard {
    * Closes a shard that has served. That is done, just after {@code whenClean} has run, only if
    * every edit of the epoch is in a recorded file, or in a recorded handover.
    */
-  synchronized CompletableFuture<CommandOutcome> close(boolean mayHandOver, Runnable whenClean) {
+  synchronized CompletableFuture<CommandOutcome> close(Close order, Runnable whenClean) {
     Shard shard = loaded;
     if (phase == Phase.SERVING && shard != null) {
       phase = Phase.CLOSING;
-      host.lifetime().start("close-shard", () -> drain(shard, mayHandOver, whenClean));
+      host.lifetime().start("close-shard", () -> drain(shard, order, whenClean));
     }
     return closed;
   }
 
-  private void drain(Shard shard, boolean mayHandOver, Runnable whenClean) {
+  private void drain(Shard shard, Close order, Runnable whenClean) {
     shard.stopWrites();
-    RecentEdits copy = mayHandOver ? recentEdits : null;
+    RecentEdits copy = order.getMayHandOver() ? recentEdits : null;
     if (copy != null) {
       ledger.unrecordedAmong(copy).ifPresent(this::handOver);
     }
-    host.log().commit(); // so that its last edits do not wait for the beat
+    awaitsCheckpoint = !isHandedOver && order.getMayCheckpoint() && ledger.unwritten() != null;
+    host.log().commit(); // so that its last edits wait for no other append
     ledger
         .whenRecorded(false)
         .thenRun(
@@ -363,25 +391,44 @@ public final class HostedShard {
               whenClean.run();
               closed.complete(CommandOutcome.DONE);
             });
-    if (!isHandedOver) {
+    if (awaitsCheckpoint) {
+      host.closing().add(this);
+    } else if (!isHandedOver) {
       host.flushWanted().raise();
     }
   }
 
+  /**
+   * Whether a command waits for a flush that has not been made, and nothing will do in its place.
+   */
+  public boolean isFlushAwaited() {
+    return !awaitsCheckpoint && ledger.isFlushAwaited();
+  }
+
+  /** It is flushed now, unless it has closed. */
+  public void stopAwaitingCheckpoint() {
+    awaitsCheckpoint = false;
+    host.flushWanted().raise();
+  }
+
   /** Until it is recorded the edits stay in the log, and routine flushes go on. */
   private void handOver(ByteString edits) {
+    beginHandover();
+    host.reports().report(ControlWire.encodeHandover(id(), epoch(), edits), this::endHandover);
+  }
+
+  /** Before the coordinator is told of its last edits. There is no way back. */
+  public void beginHandover() {
     isHandedOver = true;
-    host.reports()
-        .report(
-            ControlWire.encodeHandover(id(), epoch(), edits),
-            isRecorded -> {
-              if (isRecorded) {
-                stopServing("the epoch has been closed");
-                ledger.handedOver();
-              } else {
-                host.lifetime().end("the coordinator has declared it dead");
-              }
-            });
+  }
+
+  public void endHandover(boolean isRecorded) {
+    if (isRecorded) {
+      stopServing("the epoch has been closed");
+      ledger.handedOver();
+    } else {
+      host.lifetime().end("the coordinator has declared it dead");
+    }
   }
 
   /** Drops the shard at once, with whatever it has not flushed. Never blocks. */
@@ -409,110 +456,4 @@ public final class HostedShard {
   }
 
   private record Requested(long request, CompletableFuture<CommandOutcome> result) {}
-
-  /** Ties the shard to the server's log and to the coordinator's record. */
-  private final class Link implements ShardHost {
-    private final AtomicLong changes = new AtomicLong();
-    private final LongConsumer progress;
-
-    Link(LongConsumer progress) {
-      this.progress = progress;
-    }
-
-    @Override
-    public void salvaged(long bytes) {
-      progress.accept(bytes);
-    }
-
-    @Override
-    public Schema schema() {
-      return schema.get();
-    }
-
-    @Override
-    public ClusterInstant now() {
-      return host.clock().now();
-    }
-
-    @Override
-    public long stampMicros() {
-      return host.clock().stampMicros();
-    }
-
-    @Override
-    public ClusterInstant expiry() {
-      return schema().limitsAge() ? host.clock().expiry() : now();
-    }
-
-    @Override
-    public ClusterInstant agreed() {
-      return host.clock().agreed();
-    }
-
-    @Override
-    public Map<StoragePath, Integer> references() {
-      return references;
-    }
-
-    @Override
-    public long reserveForCompaction(List<FileRef> inputs) {
-      return host.references().bytesOnlyOf(table(), inputs);
-    }
-
-    /** A close that cannot flush would get the server evicted, which needs more room still. */
-    @Override
-    public long reserveForFlush(List<FileRef> cleared) {
-      return mustFlush() ? Long.MAX_VALUE : host.references().bytesOnlyInTable(table(), cleared);
-    }
-
-    @Override
-    public StoragePath newFilePath() {
-      return new StoragePath(
-          StorageLayout.sortedFile(epoch().value(), host.filesBegun().incrementAndGet()));
-    }
-
-    @Override
-    public void log(Edit edit) {
-      // In this order, so that whoever finds the edit in the log also finds it in the ledger.
-      ledger.logging(edit, host.log().end());
-      RecentEdits copy = recentEdits;
-      if (copy != null) {
-        copy.add(edit);
-      }
-      host.log().add(edit);
-    }
-
-    @Override
-    public void commitLog() {
-      host.log().commitOnTheBeat();
-    }
-
-    @Override
-    public void filesChanged(FileChange change) {
-      var report =
-          new FlushTracker.Report(
-              ControlWire.encode(id(), epoch(), changes.incrementAndGet(), change),
-              host.lifetime().environment().nanos());
-      ledger.written(report);
-      var answer = new CompletableFuture<Boolean>();
-      lastReport = answer;
-      host.reports()
-          .report(
-              report.change(),
-              isRecorded -> {
-                answered(report, isRecorded);
-                answer.complete(isRecorded);
-              });
-    }
-
-    private void answered(FlushTracker.Report report, boolean isRecorded) {
-      if (isRecorded) {
-        ledger.recorded(report);
-        Optional.ofNullable(recentEdits)
-            .ifPresent(it -> it.forgetThrough(report.change().getFlushedThrough()));
-      } else if (phase != Phase.GONE) {
-        host.lifetime().end("the coordinator has ended " + epoch() + ", which it still served");
-      }
-    }
-  }
 }

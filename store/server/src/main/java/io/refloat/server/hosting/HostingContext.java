@@ -21,13 +21,15 @@ public record HostingContext(
     Signal flushWanted,
     AtomicLong flushesObeyed,
     AtomicLong filesBegun,
-    RecentEditsPool recentEdits) {
+    RecentEditsPool recentEdits,
+    ClosingShards closing) {
   public HostingContext(
       Lifetime lifetime,
       ServerClock clock,
       WriteAheadLog log,
       FileReports reports,
-      long memtableBytes) {
+      long memtableBytes,
+      long shardBytes) {
     this(
         lifetime,
         clock,
@@ -36,7 +38,8 @@ public record HostingContext(
         new Signal(lifetime.environment()),
         new AtomicLong(),
         new AtomicLong(),
-        new RecentEditsPool(memtableBytes));
+        new RecentEditsPool(memtableBytes, shardBytes),
+        new ClosingShards(lifetime.environment()));
   }
 
   public FileReferences references() {

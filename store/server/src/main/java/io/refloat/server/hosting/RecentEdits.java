@@ -3,7 +3,6 @@ package io.refloat.server.hosting;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import io.refloat.protocol.Limits;
 import io.refloat.shard.Edit;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -34,7 +33,7 @@ final class RecentEdits {
   }
 
   private synchronized void append(Edit edit) {
-    if (isDropped || bytes + edit.bytes().length > Limits.MAX_HANDOVER_BYTES) {
+    if (isDropped || bytes + edit.bytes().length > pool.mostBytesOfOne()) {
       drop();
       return;
     }

@@ -1,5 +1,6 @@
 package io.refloat.server.hosting;
 
+import io.refloat.protocol.Limits;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.concurrent.atomic.AtomicLong;
@@ -13,12 +14,21 @@ public final class RecentEditsPool {
   private static final long LEAST_BYTES = 1 << 20;
 
   private final long mostBytes;
+  private final long mostBytesOfOne;
   private final AtomicLong bytes = new AtomicLong();
   private final SequencedSet<RecentEdits> copies = new LinkedHashSet<>(); // guarded by this
 
-  /** Takes an eighth as much as the memtables may before they are flushed. */
-  RecentEditsPool(long memtableBytes) {
+  /**
+   * Takes an eighth as much as the memtables may before they are flushed, and for one shard a 32nd
+   * of what that may.
+   */
+  RecentEditsPool(long memtableBytes, long shardBytes) {
+    mostBytesOfOne = Math.min(shardBytes / 32, Limits.MAX_HANDOVER_BYTES);
     mostBytes = Math.max(memtableBytes / 8, LEAST_BYTES);
+  }
+
+  long mostBytesOfOne() {
+    return mostBytesOfOne;
   }
 
   synchronized RecentEdits newCopy() {

@@ -8,6 +8,7 @@ import io.refloat.shard.model.KeyRange;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * A shard as the coordinator gave it to this server.
@@ -39,6 +40,25 @@ record ShardAssignment(
         those.apply(it -> it.getGivenUp() && !it.getCleared()),
         those.apply(it -> !it.getGivenUp() && it.getCleared()),
         isUnlisted);
+  }
+
+  /** Whether loading either would give the same, whatever their epochs. */
+  boolean hasSourcesOf(ShardAssignment other) {
+    return bequests.size() == other.bequests.size()
+        && IntStream.range(0, bequests.size())
+            .allMatch(i -> bequests.get(i).isSameAs(other.bequests.get(i)))
+        && other.equals(
+            new ShardAssignment(
+                shard,
+                table,
+                other.epoch,
+                range,
+                files,
+                other.bequests,
+                filesLostThroughEpoch,
+                givenUp,
+                cleared,
+                isUnlisted));
   }
 
   /** For a shard that has been loaded, and so will outlive the files and logs that it came from. */

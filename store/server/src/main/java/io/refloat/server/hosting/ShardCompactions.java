@@ -23,7 +23,9 @@ public final class ShardCompactions {
       new Backoff(Duration.ofSeconds(1), Duration.ofMinutes(1));
 
   private final Environment environment;
-  private volatile boolean isFullWanted;
+
+  /** The time between sweeps while one is due, and else 0. */
+  private volatile long sweepPeriodMicros;
 
   /** Null unless the last rewrite found no room. */
   private volatile @Nullable NoRoom noRoom;
@@ -42,9 +44,9 @@ public final class ShardCompactions {
     this.environment = environment;
   }
 
-  /** Has the next compaction take all files, though nobody waits for that. */
-  public void wantFull() {
-    isFullWanted = true;
+  /** Has the next compaction be a {@linkplain Shard#sweep sweep}. */
+  public void wantSweep(long periodMicros) {
+    sweepPeriodMicros = periodMicros;
   }
 
   /** Takes the place of any earlier wait. */
@@ -82,7 +84,10 @@ public final class ShardCompactions {
     boolean mayMerge = space.level() != StorageSpace.Level.EXHAUSTED;
     return awaitsRoom()
         ? mayMerge && shard.needsCompactionBySize()
-        : wantsFull() || shard.mayHaveGarbage() || (mayMerge && shard.needsCompaction());
+        : isAwaitedByOperator()
+            || sweepPeriodMicros > 0
+            || shard.mayHaveGarbage()
+            || (mayMerge && shard.needsCompaction());
   }
 
   /** Blocks. Says whether a compaction was made, which after a survey need not be. */
@@ -131,8 +136,11 @@ public final class ShardCompactions {
   private boolean runFirstDue(
       Shard shard, StorageSpace space, BooleanSupplier cancelled, LongConsumer pace)
       throws InterruptedException {
-    if (wantsFull()) {
+    if (isAwaitedByOperator()) {
       compactAll(shard, cancelled, pace);
+    } else if (sweepPeriodMicros > 0) {
+      shard.sweep(sweepPeriodMicros, cancelled, pace);
+      sweepPeriodMicros = 0;
     } else if (shard.mayHaveGarbage() && (space.severity() > 0 || !shard.needsCompaction())) {
       return shard.shedGarbage(cancelled, pace);
     } else if (shard.needsCompaction()) {
@@ -143,15 +151,11 @@ public final class ShardCompactions {
     return true;
   }
 
-  private boolean wantsFull() {
-    return isFullWanted || isAwaitedByOperator();
-  }
-
   private void compactAll(Shard shard, BooleanSupplier cancelled, LongConsumer pace)
       throws InterruptedException {
     Runnable then = afterFull.get();
     shard.compactAll(cancelled, pace);
-    isFullWanted = false;
+    sweepPeriodMicros = 0;
     if (then != null) {
       afterFull.compareAndSet(then, null);
       then.run();

@@ -2,6 +2,10 @@ package io.refloat.server.hosting;
 
 import io.refloat.environment.Environment;
 import io.refloat.environment.Timeouts;
+import io.refloat.protocol.DraftedOpens;
+import io.refloat.protocol.control.HeirReport;
+import io.refloat.protocol.control.PrepareRequest;
+import io.refloat.server.hosting.OpenStages.Stage;
 import io.refloat.server.lifecycle.Lifetime;
 import io.refloat.server.lifecycle.ServerCounters;
 import io.refloat.server.recovery.RecoveryContext;
@@ -10,14 +14,18 @@ import io.refloat.server.recovery.UnflushedEdits;
 import io.refloat.shard.OpenSpec;
 import io.refloat.shard.Shard;
 import io.refloat.shard.ShardContext;
-import io.refloat.shard.model.ReplaySource;
+import io.refloat.shard.ShardGrant;
+import io.refloat.shard.file.FileOutline;
+import io.refloat.shard.model.FileRef;
 import io.refloat.shard.run.WalBackedFiles;
+import io.refloat.storage.StoragePath;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,36 +48,47 @@ public final class ShardOpener {
   /** A thread that waits takes some 5 KB of heap, and an heir may be given 10,000 shards. */
   private static final int THREADS = 400;
 
+  /** Work that may be for nothing begins only with so many times its bytes free. */
+  private static final int ROOM_FOR_EARLY_WORK = 16;
+
+  /**
+   * So many holds follow one another, each ended by refusing all that waited. They last as long as
+   * the coordinator may keep back the news that a shard has opened.
+   */
+  private static final int HOLDS = 4;
+
   private final ShardContext context;
   private final MemtableAccounting memory;
   private final RecoveryContext heir;
   private final WalBackedFiles rebuilt;
-  private final CacheWarmer warmer;
+
   private final Lifetime lifetime;
   private final Environment environment;
   private final ServerCounters counters;
   private final ShardPreparer preparer;
   private final Duration longestHold;
-  private final Semaphore earlyThreads = new Semaphore(THREADS);
-  private final Semaphore laterThreads = new Semaphore(THREADS, true);
-  private final Semaphore briefOpens;
-  private final Semaphore shortOpens = new Semaphore(16, true);
-  private final Semaphore longOpens = new Semaphore(4, true);
+  private final EarlyOpens earlyOpens;
+  private final HeirAccount account;
+  private final OpenTurns firstThreads = new OpenTurns(THREADS);
+  private final OpenTurns laterThreads = new OpenTurns(THREADS);
+  private final OpenTurns briefOpens;
+  private final OpenTurns shortOpens = new OpenTurns(16);
+  private final OpenTurns longOpens = new OpenTurns(4);
 
   public ShardOpener(
       ShardContext context,
       MemtableAccounting memory,
       RecoveryContext heir,
-      CacheWarmer warmer,
       long rebuiltBytes,
       Timeouts timeouts) {
-    preparer = new ShardPreparer(context, heir);
+    preparer = new ShardPreparer(context, heir, timeouts.silence());
+    earlyOpens = new EarlyOpens(context.environment(), timeouts.silence());
+    account = new HeirAccount(context.environment(), context.storage());
     // Held requests use up their clients' credit, which those to other shards need too.
     longestHold = timeouts.late().dividedBy(2);
     briefOpens =
-        new Semaphore(
-            Math.clamp(memory.passBytes() / HEAP_PER_BRIEF_OPEN, 16, Integer.MAX_VALUE), true);
-    this.warmer = warmer;
+        new OpenTurns(Math.clamp(memory.passBytes() / HEAP_PER_BRIEF_OPEN, 16, Integer.MAX_VALUE));
+
     this.context = context;
     this.memory = memory;
     this.heir = heir;
@@ -80,42 +99,82 @@ public final class ShardOpener {
     this.counters = heir.counters();
   }
 
+  /** For shards that this server will be given if their owner is dead. Returns at once. */
+  void prepare(PrepareRequest request) {
+    account.prepared(request);
+    List<ShardAssignment> known =
+        earlyOpens.learn(request).stream()
+            .filter(
+                it ->
+                    hasRoomForEarly(
+                        it.bequests().stream().mapToLong(each -> each.log().tailBytes()).sum()))
+            .takeWhile(_ -> firstThreads.tryTakeSpare())
+            .toList();
+    if (!known.isEmpty()) {
+      List<PendingOpen> opens = earlyOpens.begin(known);
+      ReplaySources gathered = gather(opens);
+      opens.forEach(it -> startThread(it, gathered, firstThreads));
+    }
+    preparer.prepare(DraftedOpens.withoutDraft(request));
+  }
+
+  private boolean hasRoomForEarly(long bytes) {
+    return memory.freeBytes() / ROOM_FOR_EARLY_WORK > bytes;
+  }
+
   /** Returns at once. Each shard ends up serving, or gone. */
   void open(List<HostedShard> shards) {
     if (shards.isEmpty()) {
       return;
     }
     counters.toldToOpenMicros().set(environment.wallMicros());
-    List<UnflushedEdits> bequests =
-        shards.stream().flatMap(shard -> shard.assignment().bequests().stream()).toList();
-    ReplaySources gathered =
-        heir.gather(bequests, () -> shards.stream().allMatch(HostedShard::isLeaving));
-    preparer.cacheEndsOf(
+    account.told(shards);
+    List<PendingOpen> opens =
         shards.stream()
-            .filter(HostedShard::isInheriting)
-            .flatMap(shard -> shard.assignment().files().stream())
-            .toList());
-    var rest = new ArrayList<HostedShard>();
-    for (HostedShard shard : shards) {
-      if (earlyThreads.tryAcquire()) {
-        startThread(shard, gathered, earlyThreads);
+            .filter(it -> !earlyOpens.tryGrant(it))
+            .map(it -> PendingOpen.of(it, environment))
+            .toList();
+    ReplaySources gathered = gather(opens);
+    var rest = new ArrayList<PendingOpen>();
+    for (PendingOpen open : opens) {
+      if (firstThreads.tryTake()) {
+        startThread(open, gathered, firstThreads);
       } else {
-        rest.add(shard);
+        rest.add(open);
       }
     }
     if (!rest.isEmpty()) {
       lifetime.start("queue-to-open", () -> startAsGathered(rest, gathered));
     }
-    environment.after(longestHold, () -> shards.forEach(it -> it.heldUntil().complete(false)));
+    endHoldLater(shards, HOLDS);
+  }
+
+  private void endHoldLater(List<HostedShard> shards, int holdsLeft) {
+    environment.after(
+        longestHold,
+        () -> {
+          List<HostedShard> late = shards.stream().filter(it -> !it.heldUntil().isDone()).toList();
+          late.forEach(it -> it.endHold(/* beginsAnother= */ holdsLeft > 1));
+          if (holdsLeft > 1 && !late.isEmpty()) {
+            endHoldLater(late, holdsLeft - 1);
+          }
+        });
+  }
+
+  private ReplaySources gather(List<PendingOpen> opens) {
+    return heir.gather(
+        opens.stream().flatMap(it -> it.planned().bequests().stream()).toList(),
+        () -> opens.stream().allMatch(PendingOpen::isUnwanted));
+  }
+
+  /** Where its time went when it last inherited shards. Blocks briefly. */
+  public HeirReport report() {
+    return account.report();
   }
 
   /** For which requests wait for a shard here. */
   Duration longestHold() {
     return longestHold;
-  }
-
-  ShardPreparer preparer() {
-    return preparer;
   }
 
   /** The bytes of log that the server has read, gathered or replayed. */
@@ -124,56 +183,65 @@ public final class ShardOpener {
   }
 
   /** These never keep a thread while they wait for a log, so a slow log holds up no other's. */
-  private void startAsGathered(List<HostedShard> shards, ReplaySources gathered)
+  private void startAsGathered(List<PendingOpen> opens, ReplaySources gathered)
       throws InterruptedException {
-    var ready = new LinkedBlockingQueue<HostedShard>();
-    shards.forEach(it -> gathered.whenGathered(it.assignment().bequests(), () -> ready.add(it)));
-    for (int i = 0; i < shards.size(); i++) {
-      HostedShard next = ready.take();
-      laterThreads.acquire();
+    var ready = new LinkedBlockingQueue<PendingOpen>();
+    opens.forEach(it -> gathered.whenGathered(it.planned().bequests(), () -> ready.add(it)));
+    for (int i = 0; i < opens.size(); i++) {
+      PendingOpen next = ready.take();
+      laterThreads.take();
       startThread(next, gathered, laterThreads);
     }
   }
 
-  private void startThread(HostedShard shard, ReplaySources gathered, Semaphore threads) {
+  private void startThread(PendingOpen open, ReplaySources gathered, OpenTurns threads) {
     lifetime.start(
         "queue-to-open",
         () -> {
           try {
-            loadInTurn(shard, gathered);
+            loadInTurn(open, gathered);
           } finally {
-            threads.release();
+            threads.giveBack();
           }
         });
   }
 
-  private void loadInTurn(HostedShard shard, ReplaySources gathered) throws InterruptedException {
-    List<UnflushedEdits> bequests = shard.assignment().bequests();
+  private void loadInTurn(PendingOpen open, ReplaySources gathered) throws InterruptedException {
+    List<UnflushedEdits> bequests = open.planned().bequests();
     ReplaySources.Share share;
+    boolean hasTurn;
     try {
-      share = gathered.await(bequests);
+      List<FileRef> files = bequests.isEmpty() ? List.of() : open.planned().files();
+      open.stages().enter(Stage.MANIFEST);
+      share =
+          gathered.await(
+              bequests,
+              outlined -> {
+                open.stages().enter(Stage.TAIL);
+                preparer.readEndsOf(files, outlined);
+              });
+      open.stages().enter(Stage.QUEUED);
+      hasTurn = takeEarlyTurnOrAwaitGrant(open, share);
     } catch (RuntimeException e) {
       gathered.letGo(bequests);
-      fail(shard, e);
+      fail(open, e);
       return;
     }
-    shard.ledger().inherited(share.bytes(), share.edits(), share.runBytes());
-    boolean salvages =
-        !shard.assignment().givenUp().isEmpty()
-            || share.inheritances().stream().anyMatch(it -> !it.lostRuns().remains().isEmpty());
-    long work = salvages ? Long.MAX_VALUE : share.bytes();
-    Semaphore turns = turnsFor(work);
+
+    long work = workOf(open, share);
+    OpenTurns turns = turnsFor(work);
     memory.replayQueued();
-    turns.acquire();
+    if (!hasTurn) {
+      turns.take();
+    }
     Lifetime.Work load =
         () -> {
           try {
-            loadWhenThereIsRoom(shard, share);
-            share.hotLists().forEach(list -> warmer.warm(shard, list));
+            loadWhenThereIsRoom(open, share);
           } finally {
             gathered.letGo(bequests);
             memory.replayEnded();
-            turns.release();
+            turns.giveBack();
           }
         };
     if (work > BRIEF_REPLAY_BYTES) {
@@ -183,31 +251,47 @@ public final class ShardOpener {
     }
   }
 
+  /** Says whether it has taken a turn. */
+  private boolean takeEarlyTurnOrAwaitGrant(PendingOpen open, ReplaySources.Share share) {
+    if (open.shard() == null
+        && hasRoomForEarly(share.bytes() + share.runTailBytes() + HEAP_PER_BRIEF_OPEN)
+        && turnsFor(workOf(open, share)).tryTakeSpare()) {
+      return true;
+    }
+    var _ = open.awaitWith(share);
+    return false;
+  }
+
+  private static long workOf(PendingOpen open, ReplaySources.Share share) {
+    boolean salvages =
+        !open.planned().givenUp().isEmpty()
+            || share.inheritances().stream().anyMatch(it -> !it.lostRuns().remains().isEmpty());
+    return salvages ? Long.MAX_VALUE : share.bytes();
+  }
+
   /** Brief opens only wait for storage, so memory alone limits them. The others need processors. */
-  private Semaphore turnsFor(long replayBytes) {
+  private OpenTurns turnsFor(long replayBytes) {
     if (replayBytes <= BRIEF_REPLAY_BYTES) {
       return briefOpens;
     }
     return replayBytes <= LONG_REPLAY_BYTES ? shortOpens : longOpens;
   }
 
-  private void loadWhenThereIsRoom(HostedShard shard, ReplaySources.Share share)
+  private void loadWhenThereIsRoom(PendingOpen open, ReplaySources.Share share)
       throws InterruptedException {
-    List<ReplaySource> inheritances = share.inheritances();
     long inheritedBytes = share.bytes() + share.runTailBytes();
     if (inheritedBytes == 0) {
-      load(shard, inheritances, 0, false);
+      load(open, share, 0, false);
       return;
     }
-    while (!shard.isLeaving()) {
+    while (!open.isUnwanted()) {
       boolean full = context.storage().space().isFull();
       long promise =
           full
               ? memory.promiseWithoutSpilling(inheritedBytes)
               : memory.promiseForReplay(inheritedBytes);
       if (promise > 0) {
-        load(shard, inheritances, promise, full);
-        Shard loaded = shard.loaded();
+        Shard loaded = load(open, share, promise, full);
         memory.settle(promise, loaded == null ? 0 : loaded.usage().memoryTableBytes());
         return;
       }
@@ -216,45 +300,69 @@ public final class ShardOpener {
   }
 
   /** Nothing else has seen the shard yet, so whatever went wrong is dropped with it. */
-  private void fail(HostedShard shard, RuntimeException why) {
+  private void fail(PendingOpen open, RuntimeException why) {
+    open.cancel();
+    HostedShard shard = open.shard();
+    if (shard == null) {
+      log.debug(
+          "Gave up loading {} before its command: {}", open.planned().shard(), why.toString());
+      return;
+    }
     if (!shard.isLeaving() && !lifetime.isOver()) {
       log.warn("Could not open {} at {}: {}", shard.id(), shard.epoch(), why.toString());
     }
     shard.abandon(why.toString());
   }
 
-  private void load(
-      HostedShard shard,
-      List<ReplaySource> inheritances,
-      long replayMemoryBytes,
-      boolean storageIsFull) {
+  /** Null if it has failed, or is no longer wanted. */
+  private @Nullable Shard load(
+      PendingOpen open, ReplaySources.Share share, long replayMemoryBytes, boolean storageIsFull) {
     try {
-      ShardAssignment given = shard.assignmentWithFiles(counters.recoveryBytes()::add);
-      var opening =
-          new OpenSpec(
-              given.epoch(),
-              given.range(),
-              given.files(),
-              inheritances,
-              replayMemoryBytes,
-              given.filesLostThroughEpoch(),
-              given.givenUp(),
-              given.cleared(),
-              storageIsFull ? Optional.of(rebuilt) : Optional.empty());
-      shard.load(
-          Shard.open(
-              context,
-              opening,
-              shard.newShardHost(counters.recoveryBytes()::add),
-              shard::isLeaving));
+      open.stages().enter(Stage.LOADING);
+      OpenSpec spec = specOf(open, share, replayMemoryBytes, storageIsFull);
+      Shard shard =
+          Shard.open(context, spec, () -> grantOf(open.awaitWith(share)), open::isUnwanted);
+      open.await().load(shard);
     } catch (RuntimeException e) {
-      fail(shard, e);
-      return;
+      fail(open, e);
+      return null;
     }
+    HostedShard shard = open.await();
     counters.openedMicros().set(environment.wallMicros());
     counters.recoveryBytes().add(BRIEF_REPLAY_BYTES); // even an empty shard is some work
     counters.editsReplayed().add(shard.ledger().replayEdits());
-    inheritances.forEach(each -> counters.runsInherited().add(each.runs().size()));
+    share.inheritances().forEach(each -> counters.runsInherited().add(each.runs().size()));
     shard.serve();
+    account.opened(open, share);
+    return shard.loaded();
+  }
+
+  private ShardGrant grantOf(HostedShard shard) {
+    return new ShardGrant(shard.epoch(), shard.newShardHost(counters.recoveryBytes()::add));
+  }
+
+  /** The edits that full storage leaves in a log are cached under the epoch's name. */
+  private OpenSpec specOf(
+      PendingOpen open, ReplaySources.Share share, long replayMemoryBytes, boolean storageIsFull) {
+    HostedShard shard = storageIsFull ? open.await() : open.shard();
+    ShardAssignment given =
+        shard == null ? open.planned() : shard.assignmentWithFiles(counters.recoveryBytes()::add);
+    Map<StoragePath, FileOutline> outlines = preparer.outlinesOf(given.files(), share.outlines());
+    return new OpenSpec(
+        given.epoch(),
+        given.range(),
+        given.files().stream().map(it -> locate(it, outlines.get(it.path()))).toList(),
+        share.inheritances(),
+        replayMemoryBytes,
+        given.filesLostThroughEpoch(),
+        given.givenUp(),
+        given.cleared(),
+        storageIsFull ? Optional.of(rebuilt) : Optional.empty(),
+        outlines);
+  }
+
+  /** Or else the file would be reported as moved. */
+  private static FileRef locate(FileRef file, @Nullable FileOutline outline) {
+    return outline != null && outline.describes(file) ? outline.locate(file) : file;
   }
 }

@@ -1,61 +1,106 @@
 package io.refloat.server.hosting;
 
+import io.refloat.environment.Environment;
 import io.refloat.protocol.control.PrepareRequest;
 import io.refloat.server.manifest.ManifestLocation;
 import io.refloat.server.recovery.RecoveryContext;
 import io.refloat.server.recovery.RecoveryWire;
 import io.refloat.shard.ShardContext;
-import io.refloat.shard.file.SortedFile;
+import io.refloat.shard.file.FileOutline;
 import io.refloat.shard.model.FileRef;
+import io.refloat.storage.StoragePath;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
-import java.util.concurrent.Semaphore;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads ahead what opening some shards will need. It writes nothing and never blocks, and whatever
- * it leaves out or fails to read is read by the opening itself.
+ * Reads ahead what opening some shards will need. It writes nothing, and whatever it leaves out or
+ * fails to read is read by the opening itself.
  */
 public final class ShardPreparer {
   private static final Logger log = LoggerFactory.getLogger(ShardPreparer.class);
 
-  /** Their ends take 4 MB of the cache. An heir at Tidewell gets about 170 files. */
+  /** Of files that no manifest outlines. Their ends take some 4 MB. */
   private static final int MOST_FILES_AT_ONCE = 256;
 
   private final ShardContext context;
   private final RecoveryContext heir;
-  private final Semaphore room = new Semaphore(MOST_FILES_AT_ONCE);
+  private final Duration keptFor;
+  private final Map<StoragePath, CompletableFuture<FileOutline>> ends = new ConcurrentHashMap<>();
 
-  public ShardPreparer(ShardContext context, RecoveryContext heir) {
+  public ShardPreparer(ShardContext context, RecoveryContext heir, Duration keptFor) {
+    this.keptFor = keptFor;
     this.context = context;
     this.heir = heir;
   }
 
-  /** For shards that this server will be given if their owner is dead. */
+  /** For shards that this server will be given if their owner is dead. Never blocks. */
   public void prepare(PrepareRequest request) {
     var epochs = RecoveryWire.decode(request.getEpochsList());
-    if (!epochs.isEmpty()) {
-      heir.preparedEdits().expect(request.getOwner(), epochs);
-    }
+
+    List<FileRef> files = request.getFilesList().stream().map(ControlWire::decodeFile).toList();
     if (request.hasManifest()) {
       var place = ManifestLocation.decode(request.getManifest());
-      attempt(() -> heir.prepared().prepare(request.getOwner(), place, epochs), () -> {});
+      attempt(
+          () ->
+              heir.prepared()
+                  .prepare(request.getOwner(), place, epochs)
+                  .ifPresent(outlined -> readEndsOf(files, outlined)));
+    } else {
+      readEndsOf(files, Set.of());
     }
     if (request.hasSealed()) {
       RecoveryWire.decode(request.getSealed()).readAhead(heir);
     }
-    cacheEndsOf(request.getFilesList().stream().map(ControlWire::decodeFile).toList());
   }
 
-  void cacheEndsOf(List<FileRef> files) {
-    for (FileRef file : files.subList(0, Math.min(files.size(), MOST_FILES_AT_ONCE))) {
-      if (room.tryAcquire()) {
-        attempt(() -> SortedFile.open(context.storage(), context.cache(), file), room::release);
+  /** Begins to read those that are not {@code outlined}. */
+  void readEndsOf(List<FileRef> files, Set<StoragePath> outlined) {
+    Environment environment = context.environment();
+    for (FileRef file : files) {
+      var read = new CompletableFuture<FileOutline>();
+      if (!outlined.contains(file.path())
+          && ends.size() < MOST_FILES_AT_ONCE
+          && ends.putIfAbsent(file.path(), read) == null) {
+        read.completeAsync(
+                () -> FileOutline.read(context.storage(), file),
+                work -> environment.start("prepare-file", work))
+            .whenComplete((_, _) -> forgetLater(file.path()));
       }
     }
   }
 
-  private void attempt(Runnable read, Runnable afterwards) {
+  /** Apart, so that the alarm keeps no outline in memory. */
+  private void forgetLater(StoragePath file) {
+    context.environment().after(keptFor, () -> ends.remove(file));
+  }
+
+  /**
+   * The outlines that were {@code listed}, and those of the other files that have been read here.
+   * Waits for those reads.
+   */
+  Map<StoragePath, FileOutline> outlinesOf(
+      List<FileRef> files, Map<StoragePath, FileOutline> listed) {
+    var outlines = new HashMap<>(listed);
+    for (FileRef file : files) {
+      CompletableFuture<FileOutline> read = ends.remove(file.path());
+      if (read != null && !listed.containsKey(file.path())) {
+        read.handle((outline, _) -> Optional.ofNullable(outline))
+            .join()
+            .ifPresent(it -> outlines.put(file.path(), it));
+      }
+    }
+    return outlines;
+  }
+
+  private void attempt(Runnable read) {
     heir.lifetime()
         .start(
             "prepare-shard",
@@ -66,7 +111,6 @@ public final class ShardPreparer {
                 // An owner that lives may have replaced the file.
                 log.debug("Could not read ahead: {}", e.toString());
               }
-              afterwards.run();
             });
   }
 }

@@ -1,6 +1,7 @@
 package io.refloat.server.hosting;
 
 import io.refloat.environment.ClusterInstant;
+import io.refloat.environment.Environment;
 import io.refloat.environment.Timeouts;
 import io.refloat.environment.clock.TimeMark;
 import io.refloat.protocol.StorageLayout;
@@ -53,8 +54,9 @@ public final class TimeMarks {
   }
 
   private void run() throws InterruptedException {
+    Environment environment = host.lifetime().environment();
     while (!host.lifetime().isOver()) {
-      host.lifetime().environment().sleep(timeouts.heartbeat());
+      environment.sleep(environment.untilRound(timeouts.heartbeat()));
       try {
         dueAfter(timeouts.clockMarking()).ifPresent(this::markByName);
       } catch (StorageException e) {

@@ -62,9 +62,11 @@ final class LastAnchors {
     Bounds own = now.offset();
     Bounds shown = reading.offsetOf(last.anchor.offset().plus(reading.clocks().monotonic()));
     long drift = (now.monotonic() - last.when.monotonic()) / Witnesses.DRIFT_DIVISOR;
+    // A step may have made up for the stop since, and it would count twice.
+    long madeUp = Math.max(now.steps().shiftMicros() - last.when.steps().shiftMicros(), 0);
     return own != null
         && last.anchor.process() == reading.clocks().process()
         && last.when.steps().coldStarts() == now.steps().coldStarts()
-        && shown.minus(own).least() > limits.agreement() + drift;
+        && shown.minus(own).least() > limits.agreement() + drift + madeUp;
   }
 }

@@ -13,7 +13,6 @@ import java.util.function.Supplier;
 public final class SharedRounds {
   private final Supplier<CompletableFuture<Boolean>> question;
   private final Executor afterTurn;
-  private final Executor pace;
 
   // Guarded by this.
   private boolean underWay;
@@ -21,15 +20,8 @@ public final class SharedRounds {
 
   /** The question must neither block nor fail. */
   public SharedRounds(Supplier<CompletableFuture<Boolean>> question, Executor afterTurn) {
-    this(question, afterTurn, Runnable::run);
-  }
-
-  /** The same, with a {@code pace} that may put each round off, so that more callers share it. */
-  public SharedRounds(
-      Supplier<CompletableFuture<Boolean>> question, Executor afterTurn, Executor pace) {
     this.question = question;
     this.afterTurn = afterTurn;
-    this.pace = pace;
   }
 
   /** Never blocks. */
@@ -47,18 +39,12 @@ public final class SharedRounds {
   }
 
   private void beginNext() {
+    List<CompletableFuture<Boolean>> round;
     synchronized (this) {
       underWay = !waiting.isEmpty();
       if (!underWay) {
         return;
       }
-    }
-    pace.execute(this::begin);
-  }
-
-  private void begin() {
-    List<CompletableFuture<Boolean>> round;
-    synchronized (this) {
       round = waiting;
       waiting = new ArrayList<>();
     }

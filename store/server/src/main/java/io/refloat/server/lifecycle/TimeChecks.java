@@ -10,9 +10,11 @@ import io.refloat.protocol.data.Change;
 import io.refloat.protocol.data.Mutation;
 import io.refloat.protocol.data.WriteRequest;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds each request that depends on the time a second clock: one of another machine, read after
@@ -31,12 +33,12 @@ public final class TimeChecks {
    *
    * @param before says whether it may touch tables with a limit on age
    * @param mayBegin says after that whether it may touch any table
-   * @param after says whether what it has read may be answered
+   * @param after says whether what it has read may be answered; null if that needs no check
    */
   public record Check(
       CompletableFuture<Boolean> before,
       BooleanSupplier mayBegin,
-      Supplier<CompletableFuture<Boolean>> after) {}
+      @Nullable Supplier<CompletableFuture<Boolean>> after) {}
 
   /** The nodes of storage that hold the server's log. No method blocks. */
   public interface LogHolders {
@@ -67,6 +69,7 @@ public final class TimeChecks {
   private final Witnesses witnesses;
   private final long machine;
   private final ClockLimits limits;
+  private final WritersClocks writers;
 
   /**
    * Checks the requests of every incarnation of one server.
@@ -78,6 +81,7 @@ public final class TimeChecks {
     this.witnesses = witnesses;
     this.machine = machine;
     limits = ClockLimits.of(timeouts);
+    writers = new WritersClocks(clock.anchored(), machine);
   }
 
   /** Whether clients should show their clocks, since no other machine does. */
@@ -97,7 +101,7 @@ public final class TimeChecks {
 
   public Check ofRead(boolean limitsAge) {
     if (!limitsAge) {
-      return new Check(NO, () -> true, () -> YES);
+      return new Check(NO, () -> true, null);
     }
     LocalClock.State arrived = clock.anchored().now();
     if (!witnesses.isSettled(arrived)) {
@@ -128,7 +132,7 @@ public final class TimeChecks {
 
   /** Even a table with no limit on age needs timestamps. */
   private Check beforeWrite(CompletableFuture<Boolean> hasTime) {
-    return new Check(hasTime, () -> clock.mayStamp(clock.anchored().now()), () -> YES);
+    return new Check(hasTime, () -> clock.mayStamp(clock.anchored().now()), null);
   }
 
   /**
@@ -139,15 +143,21 @@ public final class TimeChecks {
   }
 
   /**
-   * A client's clock vouches for nothing, since it may have been stopped together with this one.
+   * For calls that are alike in {@link #leavesATimestampToTheServer} and in being patient. A
+   * client's clock vouches for nothing, since it may have been stopped together with this one.
    */
-  public Check ofWrite(boolean limitsAge, WriteRequest request, LogHolders log) {
-    boolean vouchesForWall =
-        request.getMachine() != machine
-            && clock.compareWith(
-                request.getTimeSeenMicros(), request.getSinceSeenMicros(), request.getWallMicros());
-    new WritersClocks(clock.anchored(), machine).compare(request);
-    Check check = ofRunningTime(limitsAge, request, log);
+  public Check ofWrites(boolean limitsAge, List<WriteRequest> requests, LogHolders log) {
+    boolean vouchesForWall = false;
+    for (WriteRequest request : requests) {
+      vouchesForWall |=
+          request.getMachine() != machine
+              && clock.compareWith(
+                  request.getTimeSeenMicros(),
+                  request.getSinceSeenMicros(),
+                  request.getWallMicros());
+      writers.compare(request);
+    }
+    Check check = ofRunningTime(limitsAge, requests, log);
     return vouchesForWall
         ? new Check(
             check.before().thenCompose(yes -> witnesses.countWallClocks().thenApply(_ -> yes)),
@@ -156,9 +166,13 @@ public final class TimeChecks {
         : check;
   }
 
-  private Check ofRunningTime(boolean limitsAge, WriteRequest request, LogHolders log) {
+  private Check ofRunningTime(boolean limitsAge, List<WriteRequest> requests, LogHolders log) {
+    WriteRequest request = requests.getFirst();
     if (!limitsAge && !leavesATimestampToTheServer(request)) {
-      return beforeWrite(witnesses.isInDoubt() ? witnesses.confirm() : NO);
+      CompletableFuture<Boolean> hasTime = witnesses.isInDoubt() ? witnesses.confirm() : NO;
+      // It keeps step with the rest of its beat, or it would have an append of its own before them.
+      return beforeWrite(
+          request.getPatient() ? log.clocksAgree().thenCompose(_ -> hasTime) : hasTime);
     }
     return by(
         witnesses.monotonicMicros(),
@@ -167,7 +181,7 @@ public final class TimeChecks {
                 agree ->
                     agree && witnesses.isSettled(clock.anchored().now())
                         ? completedFuture(Verdict.CONFIRMED)
-                        : askWitnesses(limitsAge, request, log)),
+                        : askWitnesses(limitsAge, requests, log)),
         log::awaitAppend);
   }
 
@@ -186,7 +200,7 @@ public final class TimeChecks {
     return new Check(
         verdict.thenApply(it -> it == Verdict.CONFIRMED),
         () -> verdict.join() != Verdict.UNKNOWN && clock.mayStamp(clock.anchored().now()),
-        () -> YES);
+        null);
   }
 
   private CompletableFuture<Verdict> askWitnesses() {
@@ -194,11 +208,13 @@ public final class TimeChecks {
   }
 
   private CompletableFuture<Verdict> askWitnesses(
-      boolean limitsAge, WriteRequest request, LogHolders log) {
+      boolean limitsAge, List<WriteRequest> requests, LogHolders log) {
     if (limitsAge || log.showClocks()) {
       return askWitnesses();
     }
-    if (witnesses.areGone() && !witnesses.isInDoubt() && !isAhead(request)) {
+    if (witnesses.areGone()
+        && !witnesses.isInDoubt()
+        && requests.stream().noneMatch(this::isAhead)) {
       return completedFuture(Verdict.ALONE);
     }
     return witnesses
@@ -217,7 +233,7 @@ public final class TimeChecks {
     return shown > clock.now().micros() + limits.skew();
   }
 
-  private static boolean leavesATimestampToTheServer(WriteRequest request) {
+  public static boolean leavesATimestampToTheServer(WriteRequest request) {
     for (Change change : request.getChangesList()) {
       for (Mutation it : change.getMutationsList()) {
         if (it.hasPut()

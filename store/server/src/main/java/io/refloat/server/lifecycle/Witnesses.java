@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -99,7 +100,7 @@ public final class Witnesses implements AutoCloseable {
     if (closed) {
       return;
     }
-    environment.after(timeouts.heartbeat(), this::watch);
+    environment.after(environment.untilRound(timeouts.heartbeat()), this::watch);
     LocalClock.State now = anchored.now();
     boolean isAgreed = now.monotonic() - agreedAt <= limits.period() + limits.drift();
     if (now.isAnchored() && (!isAgreed || hasHeardALaterClock())) {
@@ -148,6 +149,20 @@ public final class Witnesses implements AutoCloseable {
     return agrees;
   }
 
+  /**
+   * Takes in the clocks that come with one confirmation of the log, which begins now. One of
+   * another rack that agrees decides alone, as it does for a write, so those after it are passed
+   * over.
+   */
+  public Consumer<ClockReading> roundOfStorage() {
+    long began = monotonicMicros();
+    return reading -> {
+      if (storageAgreedAt.get() < began || !hasAnotherRackAgreedSince(began)) {
+        heardStorage(reading);
+      }
+    };
+  }
+
   /** Whether there is no other machine, or they were given up and none has agreed since. */
   boolean areGone() {
     return areGivenUp || clock.isOnlyMachine();
@@ -186,7 +201,7 @@ public final class Witnesses implements AutoCloseable {
       next = round;
     }
     if (isDue) {
-      begin();
+      calls.afterTurn().execute(this::begin); // so that all requests of this turn share it
     }
     return round;
   }

@@ -38,6 +38,9 @@ final class CompactionScheduler {
   /** A small compaction never waits, and a large one sleeps seldom. */
   private static final long BURST_BYTES = 1 << 20;
 
+  /** On a server whose requests always wait, one begins this often all the same. */
+  private static final Duration LONGEST_GIVING_WAY = Duration.ofSeconds(30);
+
   private static final Backoff AFTER_FAILURE =
       new Backoff(Duration.ofSeconds(1), Duration.ofMinutes(1));
 
@@ -50,6 +53,7 @@ final class CompactionScheduler {
 
   private final PeriodicCompaction periodic = new PeriodicCompaction();
   private Map<Epoch, Integer> filesWhenDue = Map.of();
+  private long startedNanos;
   private volatile int doublings;
 
   // Guarded by this.
@@ -68,6 +72,7 @@ final class CompactionScheduler {
     this.succeeded = succeeded;
     clock = host.clock();
     paidUntilNanos = environment.nanos();
+    startedNanos = paidUntilNanos;
   }
 
   /**
@@ -92,14 +97,21 @@ final class CompactionScheduler {
     }
     due.sort(comparingInt(ShardSample::files).reversed());
     setRate(due, space);
+    startedNanos = due.isEmpty() ? environment.nanos() : startedNanos;
     for (ShardSample sight : due) {
       ShardCompactions own = sight.hosted().compactions();
       boolean isAwaited = (own.isAwaitedByOperator() || own.isAwaitedByLoad()) && !recovering;
-      if (!requestsWait || isAwaited || sight.isBehind()) {
-        running.tryStart(sight.hosted(), space.isFull() ? 1 : AT_ONCE, () -> compact(sight, space));
+      if ((!requestsWait || isAwaited || sight.isBehind() || (isOverdue() && !recovering))
+          && running.tryStart(
+              sight.hosted(), space.isFull() ? 1 : AT_ONCE, () -> compact(sight, space))) {
+        startedNanos = environment.nanos();
       }
     }
     return !due.isEmpty();
+  }
+
+  private boolean isOverdue() {
+    return environment.since(startedNanos).compareTo(LONGEST_GIVING_WAY) > 0;
   }
 
   private void compact(ShardSample sight, StorageSpace space) throws InterruptedException {

@@ -63,7 +63,7 @@ public final class FlushNoteWriter {
     Environment environment = host.lifetime().environment();
     while (!host.lifetime().isOver()) {
       long before = environment.nanos();
-      environment.sleep(interval);
+      environment.sleep(environment.untilRound(interval));
       try {
         if (trackers().anyMatch(it -> it.hasUnnotedReports(before) && nearsLimit(it))) {
           write();

@@ -47,6 +47,9 @@ public final class MaintenanceScheduler {
   /** Deletes that free much space wait this part of the usual age: by default, half a minute. */
   private static final int SOONER_FOR_GARBAGE = 60;
 
+  /** What waited for a recovery has been answered after this long, or has run out of time. */
+  private static final Duration LONGEST_CATCHING_UP = Duration.ofMinutes(1);
+
   private static final int FLUSHES = 4;
 
   /** More than {@link #FLUSHES}, so that a move never waits for routine flushes to end. */
@@ -96,6 +99,7 @@ public final class MaintenanceScheduler {
   private TimeSteps stepsAtLook = TimeSteps.NONE;
   private boolean hasWorkLeft;
   private long nextBequestNanos;
+  private long caughtUpNanos;
   private int quietLooks = QUIET_LOOKS;
 
   public MaintenanceScheduler(
@@ -115,6 +119,7 @@ public final class MaintenanceScheduler {
     this.memory = memory;
     Lifetime lifetime = host.lifetime();
     nextBequestNanos = lifetime.environment().nanos();
+    caughtUpNanos = nextBequestNanos;
     retryBudget = new DedupBudget(retryMemoryBytes, lifetime);
     flushes =
         new BackgroundJobs(
@@ -220,7 +225,7 @@ public final class MaintenanceScheduler {
     addOverdue(sights, busy, due);
     queue.replace(due);
     flushABequest(sights, busy);
-    hasWorkLeft = compactions.startDue(sights, space(), busy, recovering || isStarvedByBacklog());
+    hasWorkLeft = compactions.startDue(sights, space(), busy, recovering);
     for (ShardSample sight : sights) {
       sight.shard().reportCompactions();
       sight.shard().watchTime();
@@ -232,15 +237,13 @@ public final class MaintenanceScheduler {
   }
 
   /**
-   * The backlog of a recovery waits in the clients, and shows here only as a slow log. That alone
-   * is no reason to wait: on slow storage it would put compactions off for ever.
+   * What waited for a recovery does not say for how long, and shows here only as a slow log. That
+   * alone is no reason to wait: on slow storage it would put compactions off for ever.
    */
   private boolean isCatchingUp(boolean recovering) {
-    return recovering || (scheduler.hasRecoveredLately() && host.log().isSlow());
-  }
-
-  private boolean isStarvedByBacklog() {
-    return host.lifetime().environment().isStarved() && isCatchingUp(false);
+    long now = host.lifetime().environment().nanos();
+    caughtUpNanos = recovering ? now + LONGEST_CATCHING_UP.toNanos() : caughtUpNanos;
+    return recovering || (now - caughtUpNanos < 0 && host.log().isSlow());
   }
 
   private boolean isBusy(boolean now) {
@@ -286,11 +289,10 @@ public final class MaintenanceScheduler {
   private void addAwaited(List<ShardSample> sights, List<Due> due) {
     Map<Boolean, List<ShardSample>> byClosing =
         sights.stream()
-            .filter(sight -> sight.hosted().ledger().isFlushAwaited())
+            .filter(sight -> sight.hosted().isFlushAwaited())
             .collect(partitioningBy(sight -> sight.hosted().isLeaving()));
     requireNonNull(byClosing.get(true)).forEach(sight -> add(sight, FLUSHES_WITH_CLOSING, due));
-    int most = isStarvedByBacklog() ? 1 : FLUSHES_WITH_AWAITED;
-    requireNonNull(byClosing.get(false)).forEach(sight -> add(sight, most, due));
+    requireNonNull(byClosing.get(false)).forEach(sight -> add(sight, FLUSHES_WITH_AWAITED, due));
   }
 
   /**

@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Has each shard compacted whole now and then. Other compactions wait until much seems dead, so a
- * shard that is no longer written would keep a few expired, deleted and dropped cells for ever.
+ * Has each shard swept now and then. Other compactions wait until much seems dead, so a shard that
+ * is no longer written would keep a few expired, deleted and dropped cells for ever.
  *
  * <p>The times follow from the cluster's clock and the shard's id alone. So they are spread over
  * the period, and a shard that often moves keeps its turn without anything being recorded.
@@ -29,7 +29,7 @@ final class PeriodicCompaction {
         long period = periodOf(sight.hosted().schema());
         long offset = (long) (period * ShardJitter.of(sight.hosted().id().value()));
         if ((agreedMicros + offset) / period > (lookedMicros + offset) / period) {
-          sight.hosted().compactions().wantFull();
+          sight.hosted().compactions().wantSweep(period);
         }
       }
       lookedMicros = agreedMicros;

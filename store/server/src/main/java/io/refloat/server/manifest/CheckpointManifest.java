@@ -25,13 +25,13 @@ import java.util.stream.Stream;
 /**
  * Where the runs of a server's shards lie. Its maps are not changed once it has been made.
  *
- * @param earlierFiles by number, those that hold runs, apart from the manifest's own
- * @param hotLists where each epoch's list of hot blocks lies, if it has one
+ * @param earlierFiles by number, those that hold runs or outlines, apart from the manifest's own
+ * @param outlines where the list of the outlines of each epoch's files lies, if it has one
  */
 public record CheckpointManifest(
     SequencedMap<Long, Locator> earlierFiles,
     SequencedMap<Epoch, Listing> epochs,
-    SequencedMap<Epoch, PlacedList> hotLists) {
+    SequencedMap<Epoch, PlacedList> outlines) {
   /** A file's manifest is followed by its length and this mark, "Manifest". */
   private static final long MARK = 0x4d616e6966657374L;
 
@@ -131,10 +131,10 @@ public record CheckpointManifest(
           .addAllRuns(
               listed.getValue().runs().stream().map(CheckpointManifest::encodeRun).toList());
     }
-    hotLists.forEach(
+    outlines.forEach(
         (epoch, list) ->
             stored
-                .addHotListsBuilder()
+                .addOutlinesBuilder()
                 .setEpoch(epoch.value())
                 .setFile(list.file())
                 .setOffset(list.offset())
@@ -161,15 +161,15 @@ public record CheckpointManifest(
           listed.getRunsList().stream().map(CheckpointManifest::decodeRun).toList();
       epochs.put(new Epoch(listed.getEpoch()), new Listing(listed.getFlushedThrough(), runs));
     }
-    var hotLists = new LinkedHashMap<Epoch, PlacedList>();
+    var outlines = new LinkedHashMap<Epoch, PlacedList>();
     stored
-        .getHotListsList()
+        .getOutlinesList()
         .forEach(
             list ->
-                hotLists.put(
+                outlines.put(
                     new Epoch(list.getEpoch()),
                     new PlacedList(list.getFile(), list.getOffset(), list.getBytes())));
-    return new CheckpointManifest(files, epochs, hotLists);
+    return new CheckpointManifest(files, epochs, outlines);
   }
 
   private static StoredRun encodeRun(PlacedRun run) {

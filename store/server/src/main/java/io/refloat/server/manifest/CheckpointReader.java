@@ -1,12 +1,12 @@
 package io.refloat.server.manifest;
 
+import static java.util.Objects.requireNonNull;
+
 import io.refloat.protocol.StorageLayout;
 import io.refloat.server.manifest.CheckpointManifest.Listing;
 import io.refloat.server.manifest.CheckpointManifest.PlacedList;
 import io.refloat.server.manifest.CheckpointManifest.PlacedRun;
-import io.refloat.shard.cells.ByteReader;
-import io.refloat.shard.file.FileBytes;
-import io.refloat.shard.file.HotBlocks;
+import io.refloat.shard.file.FileOutline;
 import io.refloat.shard.model.CheckpointedRun;
 import io.refloat.shard.model.CorruptDataException;
 import io.refloat.shard.model.Epoch;
@@ -15,7 +15,9 @@ import io.refloat.storage.FileReader;
 import io.refloat.storage.FileRemains;
 import io.refloat.storage.Locator;
 import io.refloat.storage.SharedStorage;
+import io.refloat.storage.StorageException;
 import io.refloat.storage.StoragePath;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -24,22 +26,30 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A dead server's last manifest, which an heir reads once for all the shards that it inherits. */
 public final class CheckpointReader {
+  private static final int HEAP_PER_OUTLINE_BYTE = 4;
+
   private record RunPlace(StoragePath file, long offset) {}
 
   private final Map<RunPlace, CheckpointedRun> prepared = new ConcurrentHashMap<>();
+  private final Map<Epoch, CompletableFuture<List<FileOutline>>> preparedOutlines =
+      new ConcurrentHashMap<>();
   private final SharedStorage storage;
   private final long dead;
   private final ManifestLocation place;
   private final Optional<List<Long>> survivors;
+  private final LongSupplier clock;
+  private volatile long nanosOfARead;
 
   // The lock guards the rest. A file that has a locator is opened without a call to anyone.
   private final Lock lock = new ReentrantLock();
@@ -49,7 +59,7 @@ public final class CheckpointReader {
   private @Nullable CheckpointManifest manifest;
 
   public CheckpointReader(SharedStorage storage, long deadIncarnation, ManifestLocation place) {
-    this(storage, deadIncarnation, place, Optional.empty());
+    this(storage, deadIncarnation, place, Optional.empty(), () -> 0);
   }
 
   /** If some files of runs have been given up, {@code survivors} has the numbers of the others. */
@@ -57,7 +67,9 @@ public final class CheckpointReader {
       SharedStorage storage,
       long deadIncarnation,
       ManifestLocation place,
-      Optional<List<Long>> survivors) {
+      Optional<List<Long>> survivors,
+      LongSupplier clock) {
+    this.clock = clock;
     this.survivors = survivors;
     this.storage = storage;
     this.dead = deadIncarnation;
@@ -137,30 +149,60 @@ public final class CheckpointReader {
   }
 
   /**
-   * What reads the list of the blocks that an epoch read most, if the dead server had made one.
-   * Blocks only as {@link #runsOf} does.
+   * About what an epoch's outlines take in memory; 0 if none are listed. Blocks as {@link #runsOf}
+   * does.
    */
-  public Optional<Supplier<List<HotBlocks.Batch>>> hotBlocksOf(Epoch epoch) {
+  public long outlineBytesOf(Epoch epoch) {
     lock.lock();
     try {
-      return Optional.ofNullable(read().hotLists().get(epoch)).map(this::readerOf);
+      PlacedList list = read().outlines().get(epoch);
+      return list == null ? 0 : HEAP_PER_OUTLINE_BYTE * (long) list.bytes();
     } finally {
       lock.unlock();
     }
   }
 
-  private Supplier<List<HotBlocks.Batch>> readerOf(PlacedList list) {
-    FileReader file =
-        open(list.file(), read().earlierFiles().getOrDefault(list.file(), place.locator()));
-    return () -> {
-      var stored = new FileBytes.Slice(file, list.offset(), list.bytes());
-      return HotBlocks.decode(ByteReader.of(stored.read(0, list.bytes())));
-    };
+  /** Begins to read them, and shares that with whoever is first to {@linkplain #outlinesOf ask}. */
+  public CompletableFuture<List<FileOutline>> prepareOutlines(Epoch epoch, Executor threads) {
+    CompletableFuture<List<FileOutline>> begun = outlinesOf(epoch, threads);
+    preparedOutlines.put(epoch, begun);
+    return begun;
+  }
+
+  /**
+   * Begins to read the outlines of the files that an epoch had lately, which must be listed. The
+   * result is empty if they cannot be read, since the files themselves have all of it.
+   */
+  public CompletableFuture<List<FileOutline>> outlinesOf(Epoch epoch, Executor threads) {
+    CompletableFuture<List<FileOutline>> prepared = preparedOutlines.remove(epoch);
+    if (prepared != null) {
+      return prepared;
+    }
+    lock.lock();
+    try {
+      PlacedList list = requireNonNull(read().outlines().get(epoch));
+      Supplier<ByteBuffer> begun =
+          open(list.file(), read().earlierFiles().getOrDefault(list.file(), place.locator()))
+              .beginRead(list.offset(), list.bytes());
+      return CompletableFuture.supplyAsync(() -> FileOutline.decode(begun.get()), threads)
+          .exceptionally(_ -> List.of());
+    } catch (StorageException | IndexOutOfBoundsException _) {
+      return CompletableFuture.completedFuture(List.of());
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** How long storage took to give the manifest, which must have been read. */
+  public long nanosOfARead() {
+    return nanosOfARead;
   }
 
   private CheckpointManifest read() {
     if (manifest == null) {
+      long start = clock.getAsLong();
       manifest = survivors.map(this::pieceTogether).orElseGet(this::readLast);
+      nanosOfARead = clock.getAsLong() - start;
     }
     return manifest;
   }

@@ -3,6 +3,7 @@ package io.refloat.server.recovery;
 import io.refloat.protocol.Address;
 import io.refloat.server.manifest.ManifestLocation;
 import io.refloat.storage.FencedLog.Span;
+import io.refloat.storage.InlineSpans;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -53,19 +54,35 @@ public record FencedWal(
     return order;
   }
 
-  /** Begins to read each stretch, or asks its splitter for the edits in it. Never blocks. */
+  /** Begins to read each stretch that this server is to split. Never blocks. */
   public void readAhead(RecoveryContext heir) {
     for (int index = 0; index < tail.size(); index++) {
       List<Splitter> order = splittersOf(index);
       if (order.isEmpty() || order.getFirst().incarnation() == heir.incarnation()) {
         heir.stretches().readAhead(incarnation, tail.get(index));
-      } else {
-        heir.preparedEdits().ask(order.getFirst(), incarnation, tail.get(index));
       }
     }
   }
 
-  long tailBytes() {
+  /** Whether it gives an heir the same edits, whoever splits it. */
+  public boolean hasContentsOf(FencedWal other) {
+    return equals(
+        new FencedWal(
+            other.incarnation,
+            other.tail,
+            splitters,
+            other.manifest,
+            other.hasHoles,
+            other.survivingRuns,
+            other.lostRuns));
+  }
+
+  /** Whether it is only the last edits of a shard that was closed, and no dead server's log. */
+  public boolean isHandover() {
+    return tail.size() == 1 && InlineSpans.entryOf(tail.getFirst()).isPresent();
+  }
+
+  public long tailBytes() {
     return tail.stream().mapToLong(Span::bytes).sum();
   }
 }

@@ -1,20 +1,29 @@
 package io.refloat.server.recovery;
 
+import static java.util.stream.Collectors.toSet;
+
 import io.refloat.environment.Environment;
 import io.refloat.server.manifest.CheckpointReader;
 import io.refloat.server.manifest.ManifestLocation;
+import io.refloat.shard.file.FileOutline;
 import io.refloat.shard.model.CheckpointedRun;
 import io.refloat.shard.model.Epoch;
 import io.refloat.storage.SharedStorage;
+import io.refloat.storage.StoragePath;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /**
- * The manifests, and the ends of the runs, that an heir has read before it was given the shards.
- * Those files never change, so nothing here can be out of date. For any thread.
+ * The manifests, the outlines of files and the ends of runs that an heir has read before it was
+ * given the shards. Those files never change, so nothing here can be out of date. For any thread.
  */
 public final class PreparedCheckpoints {
   private record Key(long owner, long manifestFile) {}
@@ -47,23 +56,43 @@ public final class PreparedCheckpoints {
     this.keptFor = keptFor;
   }
 
-  /** Blocks while it reads the manifest, and begins as many other reads as there is memory for. */
-  public void prepare(long owner, ManifestLocation place, SortedMap<Long, Long> flushedThrough) {
-    var prepared = new Prepared(new CheckpointReader(storage, owner, place));
+  /**
+   * Blocks while it reads the manifest, and begins as many other reads as there is memory for. Then
+   * it waits for the outlines, and returns the files that those describe. Empty if this is a
+   * repeat, or the opens have overtaken it.
+   */
+  public Optional<Set<StoragePath>> prepare(
+      long owner, ManifestLocation place, SortedMap<Long, Long> flushedThrough) {
+    var prepared = new Prepared(newReader(owner, place));
     synchronized (this) {
-      if (all.putIfAbsent(new Key(owner, place.file()), prepared) != null) {
-        return;
+      var key = new Key(owner, place.file());
+      if (shared.containsKey(key) || all.putIfAbsent(key, prepared) != null) {
+        return Optional.empty();
       }
     }
     environment.after(keptFor, () -> take(owner, place));
+    Executor threads = read -> environment.start("prepare-run", read);
+    var outlines = new ArrayList<CompletableFuture<List<FileOutline>>>();
     flushedThrough.forEach(
-        (epoch, flushed) -> {
-          for (CheckpointedRun run : prepared.reader.runsOf(new Epoch(epoch), flushed)) {
+        (number, flushed) -> {
+          var epoch = new Epoch(number);
+          long outlineBytes = prepared.reader.outlineBytesOf(epoch);
+          if (outlineBytes > 0 && hold(prepared, outlineBytes)) {
+            outlines.add(prepared.reader.prepareOutlines(epoch, threads));
+          }
+          for (CheckpointedRun run : prepared.reader.runsOf(epoch, flushed)) {
             if (hold(prepared, run.outline().tailBytes())) {
-              prepared.reader.prepare(run, read -> environment.start("prepare-run", read));
+              prepared.reader.prepare(run, threads);
             }
           }
         });
+    return isTaken(prepared)
+        ? Optional.empty()
+        : Optional.of(
+            outlines.stream()
+                .flatMap(it -> it.join().stream())
+                .map(FileOutline::path)
+                .collect(toSet()));
   }
 
   /** The commands of one recovery share a reader, since a manifest of many shards is large. */
@@ -71,11 +100,15 @@ public final class PreparedCheckpoints {
     var key = new Key(owner, place.file());
     CheckpointReader reader = shared.get(key);
     if (reader == null) {
-      reader = take(owner, place).orElseGet(() -> new CheckpointReader(storage, owner, place));
+      reader = take(owner, place).orElseGet(() -> newReader(owner, place));
       shared.put(key, reader);
       environment.after(keptFor, () -> stopSharing(key));
     }
     return reader;
+  }
+
+  private CheckpointReader newReader(long owner, ManifestLocation place) {
+    return new CheckpointReader(storage, owner, place, Optional.empty(), environment::nanos);
   }
 
   private synchronized void stopSharing(Key key) {
@@ -91,6 +124,10 @@ public final class PreparedCheckpoints {
     prepared.isTaken = true;
     memory.release(prepared.heldBytes);
     return Optional.of(prepared.reader);
+  }
+
+  private synchronized boolean isTaken(Prepared prepared) {
+    return prepared.isTaken;
   }
 
   private synchronized boolean hold(Prepared prepared, long bytes) {

@@ -24,8 +24,7 @@ public record RecoveryContext(
     WalSplitter stretches,
     Memory memory,
     PreparedCheckpoints prepared,
-    PreparedEdits preparedEdits,
-    StragglerRule slowSplitters,
+    StragglerRule stragglers,
     ServerCounters counters) {
 
   /** How long a splitter may hold a call. */

@@ -3,15 +3,18 @@ package io.refloat.server.recovery;
 import static java.util.Objects.requireNonNull;
 
 import io.refloat.environment.Callbacks;
-import io.refloat.shard.file.HotBlocks;
+import io.refloat.shard.file.FileOutline;
 import io.refloat.shard.model.CheckpointedRun;
 import io.refloat.shard.model.ReplaySource;
 import io.refloat.shard.model.RunOutline;
+import io.refloat.storage.StoragePath;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Turns the bequests of one command into what a shard is opened with. For any thread. */
@@ -23,24 +26,24 @@ public final class ReplaySources {
    *
    * @param bytes of log that it must replay
    * @param edits in those bytes
-   * @param hotLists each reads which blocks were hot under one earlier owner
+   * @param outlines of the files that its earlier owners had lately
    */
   public record Share(
       List<ReplaySource> inheritances,
       long bytes,
       long edits,
-      List<Supplier<List<HotBlocks.Batch>>> hotLists) {
+      Map<StoragePath, FileOutline> outlines) {
     /** The size of the runs, which are read where they lie and not replayed. */
     public long runBytes() {
-      return outlines().mapToLong(RunOutline::bytes).sum();
+      return runs().mapToLong(RunOutline::bytes).sum();
     }
 
     /** The size of what is read in order to open the runs. */
     public long runTailBytes() {
-      return outlines().mapToLong(RunOutline::tailBytes).sum();
+      return runs().mapToLong(RunOutline::tailBytes).sum();
     }
 
-    private Stream<RunOutline> outlines() {
+    private Stream<RunOutline> runs() {
       return inheritances.stream().flatMap(it -> it.runs().stream()).map(CheckpointedRun::outline);
     }
   }
@@ -49,15 +52,26 @@ public final class ReplaySources {
     this.byDeadServer = byDeadServer;
   }
 
-  /** Waits for the logs that one shard's bequests are in, and for no other. Throws if one fails. */
-  public Share await(List<UnflushedEdits> bequests) throws InterruptedException {
+  /**
+   * Waits for the logs that one shard's bequests are in, and for no other. Throws if one fails.
+   *
+   * @param outlined is told which files have outlines, before any log is waited for
+   */
+  public Share await(List<UnflushedEdits> bequests, Consumer<Set<StoragePath>> outlined)
+      throws InterruptedException {
+    var begun = bequests.stream().map(it -> gatheringOf(it).outlinesOf(it)).toList();
+    var runsOfEach = bequests.stream().map(it -> gatheringOf(it).runsOf(it)).toList().iterator();
+    var outlines = new HashMap<StoragePath, FileOutline>();
+    for (int i = 0; i < bequests.size(); i++) {
+      gatheringOf(bequests.get(i)).await(begun.get(i)).forEach(it -> outlines.put(it.path(), it));
+    }
+    outlined.accept(outlines.keySet());
     var inheritances = new ArrayList<ReplaySource>();
-    var hotLists = new ArrayList<Supplier<List<HotBlocks.Batch>>>();
+
     long bytes = 0;
     long edits = 0;
     for (UnflushedEdits bequest : bequests) {
-      List<CheckpointedRun> runs = gatheringOf(bequest).runsOf(bequest);
-      gatheringOf(bequest).hotBlocksOf(bequest).ifPresent(hotLists::add);
+
       WalTail tail = gatheringOf(bequest).await(bequest.epoch());
       WalTailReader contents = tail.contents();
       inheritances.add(
@@ -65,7 +79,7 @@ public final class ReplaySources {
               bequest.epoch(),
               bequest.range(),
               bequest.flushedThrough(),
-              runs,
+              runsOfEach.next(),
               contents,
               tail.bufferBytes(),
               contents::again,
@@ -75,7 +89,7 @@ public final class ReplaySources {
       bytes += tail.bytes();
       edits += tail.edits();
     }
-    return new Share(inheritances, bytes, edits, hotLists);
+    return new Share(inheritances, bytes, edits, outlines);
   }
 
   /** Runs {@code action}, which must not block, once {@link #await} need wait for no tail. */

@@ -10,4 +10,10 @@ import io.refloat.shard.model.KeyRange;
  * @param cleared those rows have been deleted, and only their write history counts
  */
 public record UnflushedEdits(
-    FencedWal log, Epoch epoch, KeyRange range, long flushedThrough, boolean cleared) {}
+    FencedWal log, Epoch epoch, KeyRange range, long flushedThrough, boolean cleared) {
+  public boolean isSameAs(UnflushedEdits other) {
+    return log.hasContentsOf(other.log)
+        && equals(
+            new UnflushedEdits(log, other.epoch, other.range, other.flushedThrough, other.cleared));
+  }
+}

@@ -1,10 +1,8 @@
 package io.refloat.server.recovery;
 
 import io.refloat.environment.Environment;
-import io.refloat.protocol.Network;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.control.FetchEditsReply;
-import io.refloat.protocol.control.FetchEditsRequest;
 import io.refloat.protocol.control.HostingGrpc;
 import io.refloat.server.recovery.FencedWal.Splitter;
 import io.refloat.storage.FencedLog.Span;
@@ -51,7 +49,7 @@ final class WalSpanSource {
     this.watch =
         new SlowSplitterDetector(
             environment,
-            heir.slowSplitters(),
+            heir.stragglers(),
             () -> heir.lifetime().start("time-log-read", this::timeOwnRead));
   }
 
@@ -144,21 +142,17 @@ final class WalSpanSource {
     }
   }
 
-  static CompletableFuture<FetchEditsReply> send(
-      Network network, Splitter splitter, EditQuery wanted) {
-    FetchEditsRequest request = RecoveryWire.encode(splitter, wanted);
-    return network.call(
-        splitter.address(), HostingGrpc.getFetchEditsMethod(), request, CALL_TIMEOUT);
-  }
-
   /** Empty if the splitter has been left. */
   private Optional<FetchEditsReply> call(
       Splitter splitter, EditQuery wanted, SlowSplitterDetector.Fetch fetch)
       throws InterruptedException {
     CompletableFuture<FetchEditsReply> call =
-        heir.preparedEdits()
-            .take(splitter, wanted)
-            .orElseGet(() -> send(heir.network(), splitter, wanted));
+        heir.network()
+            .call(
+                splitter.address(),
+                HostingGrpc.getFetchEditsMethod(),
+                RecoveryWire.encode(splitter, wanted),
+                CALL_TIMEOUT);
     do {
       try {
         return Optional.of(environment.await(call, environment.stretched(JUDGE_EVERY)));

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.refloat.server.lifecycle.Lifetime;
 import io.refloat.server.manifest.CheckpointReader;
 import io.refloat.server.manifest.ManifestLocation;
-import io.refloat.shard.file.HotBlocks;
+import io.refloat.shard.file.FileOutline;
 import io.refloat.shard.file.LogEntryCodec;
 import io.refloat.shard.model.CheckpointedRun;
 import io.refloat.shard.model.Epoch;
@@ -25,13 +25,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executor;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -105,7 +104,12 @@ final class WalTailFetcher {
       ManifestLocation at, FencedWal log, RecoveryContext heir) {
     return log.survivingRuns().isEmpty()
         ? heir.prepared().readerOf(log.incarnation(), at)
-        : new CheckpointReader(heir.storage(), log.incarnation(), at, log.survivingRuns());
+        : new CheckpointReader(
+            heir.storage(),
+            log.incarnation(),
+            at,
+            log.survivingRuns(),
+            heir.lifetime().environment()::nanos);
   }
 
   void start() {
@@ -113,8 +117,29 @@ final class WalTailFetcher {
     manifest.ifPresent(it -> heir.lifetime().start("read-manifest", it::readAhead));
   }
 
-  Optional<Supplier<List<HotBlocks.Batch>>> hotBlocksOf(UnflushedEdits bequest) {
-    return manifest.flatMap(it -> it.hotBlocksOf(bequest.epoch()));
+  /** Blocks as {@link #runsOf} does, and begins their read if there is memory for them. */
+  CompletableFuture<List<FileOutline>> outlinesOf(UnflushedEdits bequest) {
+    long wanted = manifest.map(it -> it.outlineBytesOf(bequest.epoch())).orElse(0L);
+    if (wanted == 0 || !heir.memory().holdAll(wanted)) {
+      return CompletableFuture.completedFuture(List.of());
+    }
+    tailOf(bequest.epoch().value()).alsoHold(wanted);
+    return manifest.orElseThrow().outlinesOf(bequest.epoch(), this::startRead);
+  }
+
+  /** Gives up on outlines that take far longer than the manifest did: the files may be at hand. */
+  List<FileOutline> await(CompletableFuture<List<FileOutline>> outlines)
+      throws InterruptedException {
+    long usual = manifest.map(CheckpointReader::nanosOfARead).orElse(0L);
+    try {
+      return heir.lifetime().environment().await(outlines, heir.stragglers().limitFor(usual));
+    } catch (ExecutionException | TimeoutException _) {
+      return List.of();
+    }
+  }
+
+  private void startRead(Runnable read) {
+    heir.lifetime().environment().start("read-run", read);
   }
 
   /**
@@ -129,8 +154,10 @@ final class WalTailFetcher {
       return runs;
     }
     tailOf(bequest.epoch().value()).alsoHold(wanted);
-    Executor threads = work -> heir.lifetime().environment().start("read-run", work);
-    return runs.stream().map(run -> manifest.orElseThrow().prefetched(run, threads)).toList();
+
+    return runs.stream()
+        .map(run -> manifest.orElseThrow().prefetched(run, this::startRead))
+        .toList();
   }
 
   LostRuns lostRuns() {

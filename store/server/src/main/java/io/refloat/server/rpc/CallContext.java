@@ -2,6 +2,7 @@ package io.refloat.server.rpc;
 
 import io.refloat.server.hosting.HostedShardId;
 import io.refloat.server.lifecycle.TimeChecks;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -35,11 +36,6 @@ record CallContext(
   }
 
   @Override
-  public long tableOf(long shardId) {
-    return desk.tableOf(shardId);
-  }
-
-  @Override
   public @Nullable CompletableFuture<?> holdFor(long shardId) {
     return mayHold ? desk.shards().whenServing(new HostedShardId(shardId)) : null;
   }
@@ -50,8 +46,13 @@ record CallContext(
   }
 
   @Override
+  public boolean checksTimeAfterwards() {
+    return check.after() != null;
+  }
+
+  @Override
   public CompletableFuture<Boolean> wasTimeRight() {
-    return check.after().get();
+    return Objects.requireNonNull(check.after()).get();
   }
 
   @Override

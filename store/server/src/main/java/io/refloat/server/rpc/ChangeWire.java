@@ -71,6 +71,7 @@ final class ChangeWire {
       case INCREMENT -> increment(mutation.getIncrement());
       case PUT_NEWEST -> putNewest(mutation.getPutNewest());
       case READ_TIMESTAMP -> new Mutation.ReadTimestamp(column(mutation.getReadTimestamp()));
+      case READ_PICKED_TIME -> new Mutation.ReadPickedTime();
       case DELETE_COLUMN -> new Mutation.DeleteColumn(column(mutation.getDeleteColumn()));
       case DELETE_FAMILY -> new Mutation.DeleteFamily(family(mutation.getDeleteFamily()));
       case DELETE_ROW -> {

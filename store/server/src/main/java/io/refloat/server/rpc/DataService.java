@@ -3,32 +3,43 @@ package io.refloat.server.rpc;
 import static io.refloat.server.scheduling.RequestScheduler.NO_TABLE;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.refloat.environment.Environment;
 import io.refloat.environment.VersionGate;
 import io.refloat.protocol.Callers;
 import io.refloat.protocol.Limits;
+import io.refloat.protocol.Network;
 import io.refloat.protocol.Routes;
 import io.refloat.protocol.TrackedReply;
+import io.refloat.protocol.access.OnBehalfOf;
 import io.refloat.protocol.data.DataGrpc;
+import io.refloat.protocol.data.Origin;
+import io.refloat.protocol.data.Outcome;
 import io.refloat.protocol.data.Progress;
 import io.refloat.protocol.data.ReadReply;
 import io.refloat.protocol.data.ReadRequest;
-import io.refloat.protocol.data.Refusal;
 import io.refloat.protocol.data.ScanReply;
 import io.refloat.protocol.data.ScanRequest;
 import io.refloat.protocol.data.WriteReply;
 import io.refloat.protocol.data.WriteRequest;
+import io.refloat.protocol.security.CertificateHolder;
+import io.refloat.protocol.security.Proxies;
 import io.refloat.server.hosting.HostedShard;
 import io.refloat.server.hosting.HostedShardId;
 import io.refloat.server.hosting.HostedShards;
 import io.refloat.server.lifecycle.ServerCounters;
 import io.refloat.server.lifecycle.TimeChecks;
 import io.refloat.server.rpc.PendingCall.Tickets;
+import io.refloat.server.scheduling.Admission;
+import io.refloat.server.scheduling.Caller;
+import io.refloat.server.scheduling.Flow;
 import io.refloat.server.scheduling.RequestScheduler;
+import io.refloat.server.scheduling.WorkKind;
 import io.refloat.server.wal.StorageClockCheck;
 import io.refloat.server.wal.WriteAheadLog;
-import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -36,14 +47,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The door for clients: admits each call that there is room for, and refuses the rest at once. */
 public final class DataService {
-  /** A request is held as it was parsed, as a shard takes it, as an edit and in the log's entry. */
-  private static final int HEAP_PER_WIRE_BYTE = 4;
-
-  /** The objects around a call or an item, with a parked thread's if it has one. */
-  private static final int HEAP_PER_ITEM = 1 << 10;
-
-  private static final int HEAP_PER_PART = 256;
-
   private final Supplier<@Nullable Desk> current;
   private final TimeChecks time;
   private final RequestScheduler scheduler;
@@ -52,6 +55,8 @@ public final class DataService {
   private final RequestMetrics tally;
   private final SlowRequestLog slowLog;
   private final VersionGate version;
+  private final EqualAlarms holds;
+  private final WriteMerger merger;
   private final Tickets<WriteReply> writeTickets = new Tickets<>();
   private final Tickets<ReadReply> readTickets = new Tickets<>();
   private final Tickets<ScanReply> scanTickets = new Tickets<>();
@@ -63,8 +68,9 @@ public final class DataService {
       HostedShards shards,
       WriteHandler writes,
       ReadHandler reads,
-      StorageClockCheck clocks) {
-    long tableOf(long shardId) {
+      StorageClockCheck clocks)
+      implements SlowRequestLog.Tables {
+    public long tableOf(long shardId) {
       HostedShard hosted = shards.find(new HostedShardId(shardId));
       return hosted == null ? NO_TABLE : hosted.table();
     }
@@ -74,7 +80,8 @@ public final class DataService {
       return hosted == null || hosted.isOpening();
     }
 
-    String tableNameOf(long shardId) {
+    @Override
+    public String tableNameOf(long shardId) {
       HostedShard hosted = shards.find(new HostedShardId(shardId));
       return hosted == null ? "(unknown)" : hosted.schema().tableName();
     }
@@ -84,9 +91,40 @@ public final class DataService {
       return hosted != null && hosted.schema().limitsAge();
     }
 
-    private boolean limitsAge(RowOperations<?, ?> operations) {
-      return IntStream.range(0, operations.count())
-          .anyMatch(index -> limitsAge(operations.item(index).shardId()));
+    private boolean limitsAge(RowItems<?> operations) {
+      for (int index = 0; index < operations.count(); index++) {
+        if (limitsAge(operations.item(index).shardId())) {
+          return true;
+        }
+      }
+      return false;
+    }
+  }
+
+  private record ItemsAtDesk(Desk desk, RowItems<?> operations) implements Admission.Items {
+    @Override
+    public int count() {
+      return operations.count();
+    }
+
+    @Override
+    public long tableOf(int index) {
+      return desk.tableOf(operations.item(index).shardId());
+    }
+
+    @Override
+    public int timeoutMillis(int index) {
+      return operations.item(index).timeoutMillis();
+    }
+
+    @Override
+    public @Nullable ByteString rowOf(int index) {
+      return operations.rowOf(index);
+    }
+
+    @Override
+    public int bytesWritten(int index) {
+      return operations.bytesWritten(index);
     }
   }
 
@@ -100,14 +138,16 @@ public final class DataService {
       Environment environment,
       ServerCounters counters,
       SlowRequestLog slowLog,
-      VersionGate version) {
+      Network network) {
     this.slowLog = slowLog;
-    this.version = version;
+    version = network.version();
+    merger = new WriteMerger(network.afterTurn(environment), this::admitMerged);
     this.current = current;
     this.time = time;
     this.scheduler = scheduler;
     callers = new WaitingCallers(scheduler::areReadsWaitingForMemory);
     this.environment = environment;
+    holds = new EqualAlarms(environment, PendingCall.HOLD);
     this.tally = new RequestMetrics(counters, environment);
   }
 
@@ -130,10 +170,15 @@ public final class DataService {
     } else {
       var tickets = request.getAcceptsParts() ? writeTickets : null;
       var changes = desk.writes().of(time.asUploaded(request, Callers.uploadTime()));
-      reply =
-          changes == null
-              ? completedFuture(desk.writes().refuseAsHeldUp(request))
-              : admit(request, desk, changes, tickets);
+      if (changes == null) {
+        reply = completedFuture(desk.writes().refuseAsHeldUp(request));
+      } else {
+        var call = arrived(request, desk, changes, tickets);
+        if (merger.tryAdd(desk, callerOf(request.getOrigin()), call)) {
+          return call.reply();
+        }
+        reply = admit(call, WorkKind.WRITE, request.getOrigin(), desk);
+      }
     }
     reply.thenAccept(tally::count);
     return reply;
@@ -149,7 +194,8 @@ public final class DataService {
       reply = completedFuture(ReadHandler.refuse(request, RequestRefusals.NOT_HERE));
     } else {
       var tickets = request.getAcceptsParts() ? readTickets : null;
-      reply = admit(request, desk, desk.reads().of(request), tickets);
+      var call = arrived(request, desk, desk.reads().of(request), tickets);
+      reply = admit(call, WorkKind.GET, request.getOrigin(), desk);
     }
     reply.thenAccept(tally::count);
     return reply;
@@ -164,7 +210,8 @@ public final class DataService {
       reply = completedFuture(ReadHandler.refuse(RequestRefusals.NOT_HERE));
     } else {
       var tickets = request.getAcceptsParts() ? scanTickets : null;
-      reply = admit(request, desk, desk.reads().of(request), tickets);
+      var call = arrived(request, desk, desk.reads().of(request), tickets);
+      reply = admit(call, WorkKind.SCAN, request.getOrigin(), desk);
     }
     reply.thenAccept(tally::count);
     return reply;
@@ -178,43 +225,138 @@ public final class DataService {
     }
   }
 
-  /** A client mixes tables only in small calls, so the first item may speak for the rest. */
-  private <A, R> CompletableFuture<R> admit(
-      Message request, Desk desk, RowOperations<A, R> operations, @Nullable Tickets<R> tickets) {
-    long table = operations.count() == 0 ? NO_TABLE : desk.tableOf(operations.item(0).shardId());
-    long bytes = heapBytes(request, operations);
-    Runnable release = scheduler.admit(table, bytes);
-    if (release == null) {
-      return completedFuture(refuseAll(operations, RequestRefusals.BUSY, table));
-    }
+  private <Q extends Message, A, R> ArrivedCall<Q, A, R> arrived(
+      Q request, Desk desk, RowOperations<A, R> operations, @Nullable Tickets<R> tickets) {
     boolean isHeld = operations.count() > 0 && desk.isOpening(operations.item(0).shardId());
-    Runnable noteEnd = slowLog.begin(request, operations, desk::tableNameOf, isHeld);
-    Runnable end =
-        () -> {
-          release.run();
-          noteEnd.run();
-        };
-    var reply = new TrackedReply<R>();
-    var terms =
-        new PendingCall.Terms<>(
-            tickets,
-            () -> withReceipt(loadOf(table), desk),
-            callers.callOf(
-                Callers.connection(),
-                () -> scheduler.mayKeepOthersOut(table, bytes),
-                Callers.keepsPace()),
-            end);
-    var call = new PendingCall<>(operations, terms, environment, reply);
-    call.endWithTheCallerOf(reply);
-    call.keepCallerWaiting();
+    return new ArrivedCall<>(
+        request,
+        operations,
+        tickets,
+        Callers.current(),
+        isHeld,
+        environment.nanos(),
+        new TrackedReply<>());
+  }
+
+  private <A, R> CompletableFuture<R> admit(
+      ArrivedCall<?, A, R> call, WorkKind kind, Origin origin, Desk desk) {
+    RowOperations<A, R> operations = call.operations();
+    Admission admission =
+        scheduler.admit(
+            new Admission.Call(
+                callerOf(origin),
+                kind,
+                origin,
+                new ItemsAtDesk(desk, operations),
+                call.request().getSerializedSize(),
+                call.heapBytes()));
+    if (!admission.isGranted()) {
+      return completedFuture(refuseAll(operations, admission, 0));
+    }
+    PendingCall<A, R> pending = pending(call, desk, admission, admission::release);
+    pending.keepCallerWaiting(holds);
     Supplier<TimeChecks.Check> checks =
         () ->
-            request instanceof WriteRequest write
-                ? time.ofWrite(desk.limitsAge(operations), write, desk.clocks())
+            call.request() instanceof WriteRequest write
+                ? time.ofWrites(desk.limitsAge(operations), List.of(write), desk.clocks())
                 : time.ofRead(desk.limitsAge(operations));
-    var runner = new CallRunner<>(operations, call, scheduler, environment);
-    runner.startWith(CallContext.onceTimeIsChecked(desk, checks, tickets != null));
-    return reply;
+    var runner = new CallRunner<>(operations, pending, admission, scheduler, environment);
+    admission.begin(
+        operations.isSmall(),
+        () ->
+            runner.startWith(CallContext.onceTimeIsChecked(desk, checks, call.tickets() != null)));
+    return call.reply();
+  }
+
+  private void admitMerged(WriteMerger.Kind kind, MergedWrites writes) {
+    Desk desk = kind.desk();
+    Admission admission =
+        scheduler.admit(
+            new Admission.Call(
+                kind.caller(),
+                WorkKind.WRITE,
+                writes.origin(),
+                new ItemsAtDesk(desk, writes),
+                writes.wireBytes(),
+                writes.heapBytes()));
+    if (!admission.isGranted()) {
+      for (MergedWrites.Member member : writes.members) {
+        WriteReply reply = refuseAll(member.call.operations(), admission, member.first);
+        tally.count(reply);
+        member.call.reply().handOver(reply);
+      }
+      return;
+    }
+    var replies = new MergedReplies(writes, new MergedAtDesk(desk, admission), environment);
+    replies.keepCallersWaiting(holds);
+    Supplier<TimeChecks.Check> checks =
+        () -> time.ofWrites(kind.limitsAge(), writes.requests(), desk.clocks());
+    new CallRunner<>(writes, replies, admission, scheduler, environment)
+        .startWith(CallContext.onceTimeIsChecked(desk, checks, true));
+  }
+
+  private final class MergedAtDesk implements MergedReplies.Door {
+    private final Desk desk;
+    private final Admission admission;
+
+    MergedAtDesk(Desk desk, Admission admission) {
+      this.desk = desk;
+      this.admission = admission;
+    }
+
+    @Override
+    public Progress progress() {
+      return withReceipt(loadOf(admission), desk).build();
+    }
+
+    @Override
+    public void count(
+        ArrivedCall<WriteRequest, Outcome, WriteReply> call, WriteReply reply, long nanos) {
+      tally.count(reply);
+      slowLog.ended(call, desk, nanos);
+    }
+
+    @Override
+    public PendingCall<Outcome, WriteReply> answerInParts(
+        ArrivedCall<WriteRequest, Outcome, WriteReply> call, Runnable release) {
+      call.reply().thenAccept(tally::count);
+      return pending(call, desk, admission, release);
+    }
+
+    @Override
+    public void release() {
+      admission.release();
+    }
+  }
+
+  /** With TLS a caller is who its certificate says, or a gateway that has seen it. */
+  private static Caller callerOf(Origin origin) {
+    OnBehalfOf claim = origin.getOnBehalfOf();
+    String claimed = claim.getName().isEmpty() ? origin.getCaller() : claim.getName();
+    if (claimed.length() > Limits.MAX_NAME_LENGTH) {
+      throw new IllegalArgumentException(
+          "a caller's name has at most " + Limits.MAX_NAME_LENGTH + " characters");
+    }
+    return new Caller(
+        Proxies.caller(claim).map(CertificateHolder::name).orElse(claimed),
+        origin.getLowPriority() ? Caller.Priority.LOW : Caller.Priority.NORMAL);
+  }
+
+  private <A, R> PendingCall<A, R> pending(
+      ArrivedCall<?, A, R> call, Desk desk, Admission admission, Runnable release) {
+    Callers.Peer peer = call.peer();
+    var terms =
+        new PendingCall.Terms<>(
+            call.tickets(),
+            () -> withReceipt(loadOf(admission), desk),
+            callers.callOf(peer.connection(), admission::mayKeepOthersOut, peer::keepsPace),
+            () -> {
+              release.run();
+              slowLog.ended(call, desk, environment.nanos());
+            });
+    var pending = new PendingCall<>(call.operations(), terms, environment, call.reply());
+    pending.endWithTheCallerOf(call.reply());
+    return pending;
   }
 
   /** No answer rests on an edit past this end, so its client can tell if a fence falls short. */
@@ -222,23 +364,21 @@ public final class DataService {
     return progress.setIncarnation(desk.incarnation()).setLogEnd(desk.log().editsEnd());
   }
 
-  private Progress.Builder loadOf(long table) {
+  private Progress.Builder loadOf(Admission admission) {
+    Flow flow = admission.firstFlow();
     return Progress.newBuilder()
         .setClusterVersion(version.activeAtLeast().number())
         .setIsAlone(time.isAlone())
-        .setCreditBytes(scheduler.credit(table))
-        .setShortOfProcessors(scheduler.isShortOfProcessors(table));
+        .setCreditBytes(admission.creditWithin(scheduler.credit(flow)));
   }
 
-  private static long heapBytes(Message request, RowOperations<?, ?> operations) {
-    return (long) HEAP_PER_WIRE_BYTE * request.getSerializedSize()
-        + HEAP_PER_ITEM * (operations.count() + 1L)
-        + HEAP_PER_PART * operations.parts();
-  }
-
-  private <A, R> R refuseAll(RowOperations<A, R> operations, Refusal refusal, long table) {
-    return operations.reply(
-        Collections.nCopies(operations.count(), operations.refused(refusal)),
-        loadOf(table).build());
+  /** {@code first} is the index of the first of these items among those of the admission. */
+  private <A, R> R refuseAll(RowOperations<A, R> operations, Admission admission, int first) {
+    List<A> refusals =
+        IntStream.range(first, first + operations.count())
+            .mapToObj(index -> Objects.requireNonNull(admission.refusalAtTheDoor(index)))
+            .map(operations::refused)
+            .toList();
+    return operations.reply(refusals, loadOf(admission).build());
   }
 }

@@ -12,7 +12,6 @@ final class FeatureCheck {
   private FeatureCheck() {}
 
   static void require(Change change, VersionGate version) {
-
     if (change.getInMillis()) {
       require(Feature.MILLISECOND_UNIT, "a request in milliseconds", version);
     }
@@ -29,6 +28,8 @@ final class FeatureCheck {
         require(Feature.DELETES_BY_TIME, "a delete of some versions", version);
       } else if (mutation.hasAppend() || mutation.hasReadValue()) {
         require(Feature.APPENDS, "an append, or a change that returns a value,", version);
+      } else if (mutation.hasReadPickedTime()) {
+        require(Feature.PICKED_TIME, "a change that returns its timestamp", version);
       }
     }
   }

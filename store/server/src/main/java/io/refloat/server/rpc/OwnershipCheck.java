@@ -1,8 +1,10 @@
 package io.refloat.server.rpc;
 
 import io.refloat.protocol.ScanKeys;
+import io.refloat.protocol.access.Level;
 import io.refloat.protocol.data.Refusal;
 import io.refloat.protocol.data.ScanRequest;
+import io.refloat.protocol.security.Rights;
 import io.refloat.server.hosting.HostedShard;
 import io.refloat.server.hosting.HostedShardId;
 import io.refloat.server.hosting.HostedShards;
@@ -11,7 +13,7 @@ import io.refloat.shard.model.Access;
 import io.refloat.shard.model.KeyRange;
 import java.util.function.Function;
 
-/** The check of ownership: whether this server answers for a key of a shard. */
+/** The check of ownership: whether this server answers for a key of a shard, and to this caller. */
 sealed interface OwnershipCheck {
   record Here(HostedShard hosted, Shard shard) implements OwnershipCheck {
     boolean isDisabled() {
@@ -21,25 +23,36 @@ sealed interface OwnershipCheck {
 
   record Elsewhere(Refusal refusal) implements OwnershipCheck {}
 
-  static OwnershipCheck find(HostedShards shards, long shardId, byte[] key) {
-    return find(shards, shardId, key, _ -> key);
+  static OwnershipCheck find(
+      HostedShards shards, long shardId, byte[] key, Rights rights, Level level) {
+    return find(shards, shardId, key, _ -> key, rights, level);
   }
 
   /**
    * A key that is counted may become a split key, and a reversed scan's first is padded to 4 KB.
    */
-  static OwnershipCheck find(HostedShards shards, ScanRequest scan) {
+  static OwnershipCheck find(HostedShards shards, ScanRequest scan, Rights rights) {
     byte[] first = ScanKeys.firstOf(scan).toByteArray();
     if (!scan.getReversed()) {
-      return find(shards, scan.getShardId(), first);
+      return find(shards, scan.getShardId(), first, rights, Level.READ);
     }
     byte[] end = scan.getRange().getEnd().toByteArray();
     return find(
-        shards, scan.getShardId(), first, range -> range.contains(end) ? end : range.start());
+        shards,
+        scan.getShardId(),
+        first,
+        range -> range.contains(end) ? end : range.start(),
+        rights,
+        Level.READ);
   }
 
   private static OwnershipCheck find(
-      HostedShards shards, long shardId, byte[] key, Function<KeyRange, byte[]> counted) {
+      HostedShards shards,
+      long shardId,
+      byte[] key,
+      Function<KeyRange, byte[]> counted,
+      Rights rights,
+      Level level) {
     HostedShard hosted = shards.find(new HostedShardId(shardId));
     if (hosted == null) {
       return new Elsewhere(RequestRefusals.NOT_HERE);
@@ -47,6 +60,11 @@ sealed interface OwnershipCheck {
     Shard shard = hosted.serving();
     if (shard == null || hosted.isHandedOver()) {
       return new Elsewhere(hosted.isOpening() ? RequestRefusals.OPENING : RequestRefusals.NOT_HERE);
+    }
+    // First, since the next answer shows where the shard ends, and a counted key may split it.
+    String table = hosted.schema().tableName();
+    if (!rights.check(level, table)) {
+      return new Elsewhere(RequestRefusals.denied(rights.whyNot(level, table)));
     }
     if (!hosted.range().contains(key)) {
       return new Elsewhere(RequestRefusals.OUTSIDE);

@@ -30,11 +30,11 @@ import org.slf4j.LoggerFactory;
  * The answers of one admitted call, on their way to its caller: whole, or in parts as they become
  * ready (see {@code Progress} in data.proto). Each keeps its memory until the network has sent it.
  */
-final class PendingCall<A, R> {
+final class PendingCall<A, R> implements AnswerSink<A> {
   private static final Logger log = LoggerFactory.getLogger(PendingCall.class);
 
   /** So long a part is held for something to say: well within the caller's timeout. */
-  private static final Duration HOLD = Limits.CALL_TIMEOUT.multipliedBy(2).dividedBy(5);
+  static final Duration HOLD = Limits.CALL_TIMEOUT.multipliedBy(2).dividedBy(5);
 
   /** A client limits the calls that it has heard nothing of, so the first part comes sooner. */
   private static final Duration FIRST_HOLD = HOLD.dividedBy(100);
@@ -107,27 +107,36 @@ final class PendingCall<A, R> {
    * Sees to it that the caller hears of the call in time, however long it waits for a processor or
    * the log. Otherwise it would be taken for lost, and sent again to the back of the queue.
    */
-  synchronized void keepCallerWaiting() {
+  synchronized void keepCallerWaiting(EqualAlarms afterHold) {
     if (terms.tickets() != null) {
-      alarm = environment.after(HOLD, this::sayStillAtWork);
+      alarm = afterHold.set(this::sayStillAtWork);
     }
   }
 
-  /** So many more groups will be answered, besides the first. */
-  void expect(int groups) {
-    holds.addAndGet(groups);
-    if (groups > 0) {
-      terms.standing().beginsToWait();
-    }
+  @Override
+  public void putOff(List<Integer> indexes) {
+    expectAnotherGroup();
   }
 
-  /** Whether nobody will hear any further answer. */
-  synchronized boolean isOver() {
+  void expectAnotherGroup() {
+    holds.incrementAndGet();
+    terms.standing().beginsToWait();
+  }
+
+  /** For a call whose first group is known to take a while. */
+  void sayAtWorkSoon() {
+    terms.standing().beginsToWait();
+    sendIfDue(false);
+  }
+
+  @Override
+  public synchronized boolean isOver() {
     return over;
   }
 
-  /** Takes one group's answers, and closes {@code meter} once they have been sent. */
-  void answer(List<Integer> indexes, List<A> values, MemoryMeter meter) {
+  /** Closes {@code meter} once the answers have been sent. */
+  @Override
+  public void answer(List<Integer> indexes, List<A> values, MemoryMeter meter) {
     long bytes = 0;
     for (A value : values) {
       bytes += operations.replyBytes(value);
@@ -157,7 +166,7 @@ final class PendingCall<A, R> {
     synchronized (this) {
       isBrief =
           readyBytes <= ReadScope.MOST_BRIEF_BYTES / 2
-              && operations.count() <= RowOperations.MOST_IN_A_SMALL_CALL;
+              && operations.count() <= RowItems.MOST_IN_A_SMALL_CALL;
       asked = reply;
       cancelAlarm();
     }
@@ -315,7 +324,7 @@ final class PendingCall<A, R> {
   }
 
   private synchronized long issue(Tickets<R> tickets, CompletableFuture<?> sent) {
-    long ticket = environment.random().nextLong() | 1;
+    long ticket = environment.secureRandom().nextLong() | 1; // whoever has it gets the rows
     tickets.calls.put(ticket, this);
     // A caller asks for the next part as soon as it has this one, but cannot before.
     CompletableFuture<Long> leftNanos = sent.thenApply(_ -> environment.nanos());

@@ -2,9 +2,11 @@ package io.refloat.server.rpc;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.protobuf.ByteString;
 import io.refloat.environment.Environment;
 import io.refloat.environment.VersionGate;
 import io.refloat.protocol.GrpcNetwork;
+import io.refloat.protocol.access.Level;
 import io.refloat.protocol.data.Get;
 import io.refloat.protocol.data.Got;
 import io.refloat.protocol.data.Progress;
@@ -14,7 +16,9 @@ import io.refloat.protocol.data.Refusal;
 import io.refloat.protocol.data.ScanReply;
 import io.refloat.protocol.data.ScanRequest;
 import io.refloat.protocol.data.SelectionOrBuilder;
+import io.refloat.protocol.security.Rights;
 import io.refloat.server.hosting.HostedShards;
+import io.refloat.server.tenants.AccessChecks;
 import io.refloat.server.wal.FenceCheck;
 import io.refloat.shard.file.ReadScope;
 import io.refloat.shard.model.Access;
@@ -50,11 +54,17 @@ public final class ReadHandler {
 
   private final HostedShards shards;
   private final FenceCheck fenceCheck;
+  private final AccessChecks access;
   private final VersionGate version;
   private final PositionSeal positions;
 
   public ReadHandler(
-      HostedShards shards, FenceCheck fenceCheck, VersionGate version, Environment environment) {
+      HostedShards shards,
+      FenceCheck fenceCheck,
+      AccessChecks access,
+      VersionGate version,
+      Environment environment) {
+    this.access = access;
     this.version = version;
     positions = new PositionSeal(environment);
 
@@ -63,11 +73,18 @@ public final class ReadHandler {
   }
 
   RowOperations<Got, ReadReply> of(ReadRequest request) {
-    return new Gets(request.getGetsList(), new FamilyNews(request.getLearnsFamilies()));
+    return new Gets(
+        request.getGetsList(),
+        new FamilyNews(request.getLearnsFamilies()),
+        access.of(request.getOrigin()));
   }
 
   RowOperations<ScanReply, ScanReply> of(ScanRequest request) {
-    return new ScanPage(request);
+    if (!request.hasOrigin() && access.needsOrigin()) {
+      return new ScanPage(request, null);
+    }
+    return new ScanPage(
+        request, request.hasOrigin() ? access.of(request.getOrigin()) : access.ofPeer());
   }
 
   /** An answer that leaves out expired cells, and may be given once their horizon is durable. */
@@ -95,13 +112,13 @@ public final class ReadHandler {
     return ScanReply.newBuilder().setRefusal(refusal).build();
   }
 
-  private Got get(Get get, FamilyNews news, ReadScope scope) {
+  private Got get(Get get, Rights rights, FamilyNews news, ReadScope scope) {
     try {
       RequestWire.requireKnown(get);
       byte[] key = RequestWire.row(get.getRow());
       FeatureCheck.require(get.getSelection(), version);
       Selection selection = RequestWire.selection(get.getSelection());
-      return switch (OwnershipCheck.find(shards, get.getShardId(), key)) {
+      return switch (OwnershipCheck.find(shards, get.getShardId(), key, rights, Level.READ)) {
         case OwnershipCheck.Elsewhere(Refusal refusal) -> refused(refusal);
         case OwnershipCheck.Here here when here.isDisabled() -> refused(DISABLED);
         case OwnershipCheck.Here here -> {
@@ -128,11 +145,14 @@ public final class ReadHandler {
     }
   }
 
-  private ScanReply page(ScanRequest request, ReadScope scope) {
+  private ScanReply page(ScanRequest request, @Nullable Rights rights, ReadScope scope) {
+    if (rights == null) {
+      return refuse(RequestRefusals.NO_ORIGIN);
+    }
     try {
       FeatureCheck.require(request.getSelection(), version);
       ScanSpec scan = RequestWire.scan(positions.unseal(request), REPLY_BYTES);
-      return switch (OwnershipCheck.find(shards, request)) {
+      return switch (OwnershipCheck.find(shards, request, rights)) {
         case OwnershipCheck.Elsewhere(Refusal refusal) -> refuse(refusal);
         case OwnershipCheck.Here here when here.isDisabled() -> refuse(DISABLED);
         case OwnershipCheck.Here here -> {
@@ -266,7 +286,12 @@ public final class ReadHandler {
     private final List<Get> gets;
     private final FamilyNews news;
 
-    Gets(List<Get> gets, FamilyNews news) {
+    private final Rights rights;
+    private final RepeatedGets repeated;
+
+    Gets(List<Get> gets, FamilyNews news, Rights rights) {
+      repeated = new RepeatedGets(gets.size());
+      this.rights = rights;
       this.news = news;
       this.gets = gets;
     }
@@ -292,8 +317,20 @@ public final class ReadHandler {
     }
 
     @Override
+    public ByteString rowOf(int index) {
+      return gets.get(index).getRow();
+    }
+
+    @Override
     public Supplier<Got> begin(int index, ReadScope scope) {
-      return begun(get(gets.get(index), news, scope), scope);
+      Get get = gets.get(index);
+      Supplier<Got> answer = repeated.answerTo(get);
+      if (answer == null) {
+        Got got = get(get, rights, news, scope);
+        answer = begun(got, scope);
+        repeated.wasRead(get, got, answer);
+      }
+      return answer;
     }
 
     @Override
@@ -304,6 +341,11 @@ public final class ReadHandler {
     @Override
     public Got refused(Refusal refusal) {
       return ReadHandler.refused(refusal);
+    }
+
+    @Override
+    public @Nullable Refusal refusalIn(Got answer) {
+      return answer.hasRefusal() ? answer.getRefusal() : null;
     }
 
     @Override
@@ -320,7 +362,11 @@ public final class ReadHandler {
   private final class ScanPage extends ConfirmedReads<ScanReply, ScanReply> {
     private final ScanRequest request;
 
-    ScanPage(ScanRequest request) {
+    /** Null if it is not known for whom it is. */
+    private final @Nullable Rights rights;
+
+    ScanPage(ScanRequest request, @Nullable Rights rights) {
+      this.rights = rights;
       this.request = request;
     }
 
@@ -353,7 +399,7 @@ public final class ReadHandler {
 
     @Override
     public Supplier<ScanReply> begin(int index, ReadScope scope) {
-      return begun(page(request, scope), scope);
+      return begun(page(request, rights, scope), scope);
     }
 
     @Override
@@ -364,6 +410,11 @@ public final class ReadHandler {
     @Override
     public ScanReply refused(Refusal refusal) {
       return refuse(refusal);
+    }
+
+    @Override
+    public @Nullable Refusal refusalIn(ScanReply answer) {
+      return answer.hasRefusal() ? answer.getRefusal() : null;
     }
 
     @Override

@@ -29,7 +29,9 @@ final class RequestMetrics {
   private final Environment environment;
   private final AtomicLong nextWarningNanos;
   private final Map<Refusal.Reason, Metrics.Counter> byReason = new EnumMap<>(Refusal.Reason.class);
+  private final Map<Refusal.Limit, Metrics.Counter> byLimit = new EnumMap<>(Refusal.Limit.class);
   private final Metrics.Counter late;
+  private final Metrics.Counter shed;
 
   RequestMetrics(ServerCounters counters, Environment environment) {
     this.counters = counters;
@@ -40,7 +42,11 @@ final class RequestMetrics {
         byReason.put(reason, refusals(reason.name().toLowerCase(Locale.ROOT)));
       }
     }
+    byLimit.put(Refusal.Limit.RATE, refusals("rate_limit"));
+    byLimit.put(Refusal.Limit.PAUSE, refusals("paused"));
+    byLimit.put(Refusal.Limit.SPACE, refusals("space_limit"));
     late = refusals("deadline");
+    shed = refusals("shed");
   }
 
   private Metrics.Counter refusals(String reason) {
@@ -76,6 +82,15 @@ final class RequestMetrics {
 
   private void refused(Refusal refusal) {
     counters.requestsRefused().increment();
+    Metrics.Counter ofLimit = byLimit.get(refusal.getLimit());
+    if (ofLimit != null) {
+      ofLimit.increment(); // an operator asked for it, so it is nothing to warn of
+      return;
+    }
+    if (refusal.getShed()) {
+      shed.increment(); // the log has the beginning and the end
+      return;
+    }
     boolean isLate = refusal.getMessage().equals(RequestRefusals.TOO_LATE.getMessage());
     (isLate ? late : requireNonNull(byReason.get(refusal.getReason()))).increment();
     boolean pushesBack =

@@ -19,7 +19,6 @@ final class RequestRefusals {
   static final Refusal NOT_HERE = of(Reason.NOT_SERVING, "the shard is not served here", 50);
   static final Refusal OPENING = of(Reason.NOT_SERVING, "the shard is being opened", 10);
   static final Refusal OUTSIDE = of(Reason.NOT_SERVING, "the row is outside the shard", 50);
-  static final Refusal BUSY = holdBack("the server has no memory for more requests", 20);
 
   /**
    * Sent again at once, it would be later still, and yet go before all that can be done in time.
@@ -46,6 +45,10 @@ final class RequestRefusals {
 
   static final Refusal FAMILY_DROPPED =
       of(Reason.FAMILY_DROPPED, "a family was dropped while it was being read", 0);
+
+  /** The reply tells a client the cluster's version, from which it knows that it may say. */
+  static final Refusal NO_ORIGIN =
+      of(Reason.OVERLOADED, "a node must say for whom it scans; upgrade the gateway", 10);
 
   static final Refusal REPLY_FULL = of(Reason.OVERLOADED, "the reply is full", 0);
   static final Refusal UNCERTAIN =
@@ -95,6 +98,10 @@ final class RequestRefusals {
 
   static Refusal invalid(String why) {
     return of(Reason.INVALID, why, 0);
+  }
+
+  static Refusal denied(String why) {
+    return invalid(why).toBuilder().setDenied(true).build();
   }
 
   /** Of a table that is disabled or read-only. */

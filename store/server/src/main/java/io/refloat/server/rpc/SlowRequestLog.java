@@ -5,15 +5,15 @@ import com.google.protobuf.Message;
 import com.google.protobuf.TextFormat;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Metrics;
-import io.refloat.protocol.Callers;
+import io.refloat.protocol.data.Origin;
 import io.refloat.protocol.data.ReadRequest;
 import io.refloat.protocol.data.ScanRequest;
 import io.refloat.protocol.data.WriteRequest;
+import io.refloat.protocol.text.TextLines;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.LongFunction;
 import java.util.function.Supplier;
 
 /**
@@ -41,6 +41,11 @@ public final class SlowRequestLog {
   private int linesLeft;
   private long mostExamined;
 
+  /** Names the table of a shard. */
+  interface Tables {
+    String tableNameOf(long shardId);
+  }
+
   public SlowRequestLog(Environment environment, Duration threshold, Consumer<String> lines) {
     this.environment = environment;
     this.thresholdNanos = threshold.toNanos();
@@ -57,42 +62,44 @@ public final class SlowRequestLog {
         metrics.counter("refloat_cells_returned_total", "Cells that gets and scans returned.");
   }
 
-  /**
-   * For a call that this thread has just been handed. The result is to be run when it has ended.
-   *
-   * @param isHeld whether it waits for its shard to open, which is no news of its caller
-   */
-  Runnable begin(
-      Message request,
-      RowOperations<?, ?> operations,
-      LongFunction<String> tableOfShard,
-      boolean isHeld) {
-    long arrivedNanos = environment.nanos();
-    Supplier<String> caller = Callers.identify();
-    return () -> {
-      long nanos = environment.nanos() - arrivedNanos;
-      long cells = operations.cellsExamined();
-      if (cells > 0) {
-        examined.add(cells);
-        returned.add(operations.cellsReturned());
+  /** For a call that has ended. One that was held for its shard is no news of its caller. */
+  void ended(ArrivedCall<?, ?, ?> call, Tables tables, long nowNanos) {
+    RowOperations<?, ?> operations = call.operations();
+    long nanos = nowNanos - call.arrivedNanos();
+    long cells = operations.cellsExamined();
+    if (cells > 0) {
+      examined.add(cells);
+      returned.add(operations.cellsReturned());
+    }
+    if (nanos >= thresholdNanos && !call.isHeld() && operations.count() > 0) {
+      slow.increment();
+      if (takeLine(cells)) {
+        long shard = operations.item(0).shardId();
+        writeLater(
+            new SlowCall(
+                call.peer()::describe,
+                servedBy(call.request()),
+                nanos,
+                Subject.of(call.request()),
+                operations.count(),
+                cells,
+                operations.cellsReturned(),
+                tables.tableNameOf(shard),
+                shard));
       }
-      if (nanos >= thresholdNanos && !isHeld && operations.count() > 0) {
-        slow.increment();
-        if (takeLine(cells)) {
-          long shard = operations.item(0).shardId();
-          writeLater(
-              new SlowCall(
-                  caller,
-                  nanos,
-                  Subject.of(request),
-                  operations.count(),
-                  cells,
-                  operations.cellsReturned(),
-                  tableOfShard.apply(shard),
-                  shard));
-        }
-      }
-    };
+    }
+  }
+
+  /** The caller for whom the sender says that it speaks, if any. */
+  private static String servedBy(Message request) {
+    Origin origin =
+        switch (request) {
+          case WriteRequest write -> write.getOrigin();
+          case ReadRequest read -> read.getOrigin();
+          case ScanRequest scan -> scan.getOrigin();
+          default -> Origin.getDefaultInstance();
+        };
+    return origin.getOnBehalfOf().getName();
   }
 
   /**
@@ -146,6 +153,7 @@ public final class SlowRequestLog {
 
   private record SlowCall(
       Supplier<String> caller,
+      String served,
       long nanos,
       Subject subject,
       int items,
@@ -156,7 +164,7 @@ public final class SlowRequestLog {
     String line() {
       return "Slow request from %s: %d ms for %s %s%s%s, in table %s, shard %d"
           .formatted(
-              caller.get(),
+              served.isEmpty() ? caller.get() : caller.get() + " for " + TextLines.visible(served),
               TimeUnit.NANOSECONDS.toMillis(nanos),
               subject.kind,
               String.join(" to ", subject.keys.stream().map(SlowRequestLog::quoted).toList()),

@@ -5,12 +5,18 @@ import io.refloat.protocol.data.Refusal;
 import io.refloat.storage.StorageSpace;
 import org.jspecify.annotations.Nullable;
 
-/** Turns changes away while storage is full, before they can use up what reads and drops need. */
+/**
+ * Turns changes away while their table is at its limit, or while storage is full, before they can
+ * use up what reads and drops need.
+ */
 final class SpaceCheck {
   private SpaceCheck() {}
 
   /** Null if the change may be made. Deletes may, for as long as the reserve can take them. */
-  static @Nullable Refusal refusalOf(Change change, StorageSpace space) {
+  static @Nullable Refusal refusalOf(Change change, StorageSpace space, @Nullable Refusal ofTable) {
+    if (ofTable != null && !onlyDeletes(change)) {
+      return ofTable;
+    }
     if (!space.isFull() || (space.level() == StorageSpace.Level.FULL && onlyDeletes(change))) {
       return null;
     }

@@ -1,24 +1,24 @@
 package io.refloat.server.rpc;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
-
 import io.refloat.environment.VersionGate;
 import io.refloat.protocol.Callers;
 import io.refloat.protocol.Limits;
 import io.refloat.protocol.LingerPolicy;
+import io.refloat.protocol.access.Level;
 import io.refloat.protocol.data.ChangeOrBuilder;
 import io.refloat.protocol.data.Outcome;
 import io.refloat.protocol.data.Progress;
 import io.refloat.protocol.data.Refusal;
 import io.refloat.protocol.data.WriteReply;
 import io.refloat.protocol.data.WriteRequest;
+import io.refloat.protocol.security.Rights;
 import io.refloat.server.hosting.HostedShard;
 import io.refloat.server.hosting.HostedShards;
 import io.refloat.server.hosting.HostingContext;
 import io.refloat.server.maintenance.MaintenanceScheduler;
+import io.refloat.server.tenants.AccessChecks;
+import io.refloat.server.tenants.TenantLimits;
 import io.refloat.server.wal.FenceCheck;
-import io.refloat.server.wal.GroupCommitTimer;
 import io.refloat.server.wal.WriteAheadLog;
 import io.refloat.shard.file.ReadScope;
 import io.refloat.shard.model.Change;
@@ -46,6 +46,8 @@ public final class WriteHandler {
   private final HostingContext host;
   private final MaintenanceScheduler upkeep;
   private final FenceCheck fenceCheck;
+  private final AccessChecks access;
+  private final TenantLimits limits;
   private final VersionGate version;
   private final TransitTime transit;
   private final RetriedRows retried = new RetriedRows();
@@ -55,8 +57,12 @@ public final class WriteHandler {
       HostingContext host,
       MaintenanceScheduler upkeep,
       FenceCheck fenceCheck,
+      AccessChecks access,
+      TenantLimits limits,
       long incarnation,
       VersionGate version) {
+    this.access = access;
+    this.limits = limits;
     this.version = version;
     this.shards = shards;
     this.host = host;
@@ -86,17 +92,11 @@ public final class WriteHandler {
 
   private void commit(WriteRequest request) {
     WriteAheadLog log = host.log();
-    log.beat().heard(request.getClientId(), Integer.toUnsignedLong(request.getOutstanding()));
     if (LingerPolicy.isWorthwhile(request.getChangesCount(), request.getSerializedSize())) {
       log.commit();
     } else {
-      log.commitOnTheBeat();
+      log.commitFew();
     }
-  }
-
-  private int nextAppendMicros() {
-    GroupCommitTimer beat = host.log().beat();
-    return beat.isKept() ? (int) Math.max(MICROSECONDS.convert(beat.untilNext()), 1) : 0;
   }
 
   private Supplier<Outcome> begin(
@@ -104,6 +104,7 @@ public final class WriteHandler {
       long arrivedNanos,
       int index,
       Sender sender,
+      Rights rights,
       FamilyNews news,
       ReadScope scope) {
     if (host.lifetime().isOver()) {
@@ -114,8 +115,9 @@ public final class WriteHandler {
       FeatureCheck.require(request.getChanges(index), version);
       Change change = RequestWire.change(request, index, sender);
       return switch (OwnershipCheck.find(
-          shards, request.getChanges(index).getShardId(), change.row())) {
-        case OwnershipCheck.Elsewhere(Refusal refusal) -> refusing(refusal);
+          shards, request.getChanges(index).getShardId(), change.row(), rights, Level.WRITE)) {
+        case OwnershipCheck.Elsewhere(Refusal refusal) ->
+            refusal.getDenied() ? new Denied(refusal) : refusing(refusal);
         case OwnershipCheck.Here here -> {
           var sent = request.getChanges(index);
           Refusal changed =
@@ -130,7 +132,9 @@ public final class WriteHandler {
           if (sent.getDroppedFamilies().getNamesCount() > 0) {
             change.requireNoneOf(Set.copyOf(sent.getDroppedFamilies().getNamesList()));
           }
-          Refusal noRoom = SpaceCheck.refusalOf(request.getChanges(index), upkeep.space());
+          Refusal noRoom =
+              SpaceCheck.refusalOf(
+                  sent, upkeep.space(), limits.refusalIfFull(here.hosted().table()));
           Refusal overload = noRoom != null ? noRoom : overloadOf(here.hosted());
           if (overload != null) {
             yield refusing(overload);
@@ -161,6 +165,15 @@ public final class WriteHandler {
     }
   }
 
+  static boolean readsValues(ChangeOrBuilder change) {
+    for (int i = 0; i < change.getMutationsCount(); i++) {
+      if (change.getMutations(i).hasReadValue()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private static long familySetFor(ChangeOrBuilder change, HostedShard shard) {
     boolean asks = change.hasFamilySet() && change.getFamilySet() == 0;
     return asks ? shard.schema().familySet().token() : 0;
@@ -179,6 +192,13 @@ public final class WriteHandler {
     return () -> ReplyWire.refused(refusal);
   }
 
+  private record Denied(Refusal refusal) implements Supplier<Outcome> {
+    @Override
+    public Outcome get() {
+      return ReplyWire.refused(refusal);
+    }
+  }
+
   /** A change that its shard has judged, or has given to the log. */
   private record Begun(long familySet, CompletableFuture<io.refloat.shard.model.Outcome> outcome)
       implements Supplier<Outcome> {
@@ -189,6 +209,9 @@ public final class WriteHandler {
     }
 
     static boolean isInvalid(Supplier<Outcome> attempt) {
+      if (attempt instanceof Denied) {
+        return true;
+      }
       return attempt instanceof Begun begun
           && switch (begun.outcome.getNow(null)) {
             case Invalid _, Barred _ -> true;
@@ -197,16 +220,18 @@ public final class WriteHandler {
     }
   }
 
-  private final class ChangeBatch implements RowOperations<Outcome, WriteReply> {
+  private final class ChangeBatch implements Changes, RowOperations<Outcome, WriteReply> {
     private final WriteRequest request;
     private final FamilyNews news;
-    private final Sender sender = Callers.hashed(Sender::new);
+    private final Rights rights;
+    private final Sender sender = Callers.current().hashed(Sender::new);
     private final long arrivedNanos = host.lifetime().environment().nanos();
 
     /** Those that its outcomes have, and the most that each change under way may add. */
     private final AtomicLong valueBytes = new AtomicLong();
 
     ChangeBatch(WriteRequest request) {
+      rights = access.of(request.getOrigin());
       news = new FamilyNews(request.getLearnsFamilies());
       this.request = request;
     }
@@ -235,56 +260,64 @@ public final class WriteHandler {
     }
 
     @Override
+    public int bytesWritten(int index) {
+      return request.getChanges(index).getSerializedSize();
+    }
+
+    @Override
     public Supplier<Outcome> begin(int index, ReadScope scope) {
       if (!readsValues(request.getChanges(index))) {
-        return WriteHandler.this.begin(request, arrivedNanos, index, sender, news, scope);
+        return WriteHandler.this.begin(request, arrivedNanos, index, sender, rights, news, scope);
       }
       try {
         return valueBytes.addAndGet(Limits.MAX_RETURNED_BYTES) > MOST_VALUE_BYTES_PER_CALL
             ? refusing(RequestRefusals.REPLY_FULL)
-            : WriteHandler.this.begin(request, arrivedNanos, index, sender, news, scope);
+            : WriteHandler.this.begin(request, arrivedNanos, index, sender, rights, news, scope);
       } finally {
         valueBytes.addAndGet(scope.valueBytes() - Limits.MAX_RETURNED_BYTES);
       }
     }
 
-    private static boolean readsValues(ChangeOrBuilder change) {
-      for (int i = 0; i < change.getMutationsCount(); i++) {
-        if (change.getMutations(i).hasReadValue()) {
-          return true;
-        }
-      }
-      return false;
+    @Override
+    public boolean isPatient() {
+      return request.getPatient();
     }
 
     @Override
     public boolean isSmall() {
-      return RowOperations.super.isSmall()
-          && request.getSerializedSize() <= ReadScope.MOST_BRIEF_BYTES;
+      return Changes.super.isSmall() && request.getSerializedSize() <= ReadScope.MOST_BRIEF_BYTES;
     }
 
     @Override
     public CompletableFuture<List<Outcome>> finish(List<Supplier<Outcome>> begun) {
-      // A replaced server may not have heard of a new family or setting, so its verdict must be
-      // confirmed.
-      CompletableFuture<Boolean> isOwner =
-          begun.stream().anyMatch(Begun::isInvalid) ? fenceCheck.fresh() : completedFuture(true);
-      var decided = new CompletableFuture<Boolean>();
-      completeOnceDecided(begun, decided);
+      var outcomes = new CompletableFuture<List<Outcome>>();
+      completeOnceDecided(begun, outcomes);
       commit(request);
-      return decided.thenCombine(isOwner, (_, owner) -> outcomesOf(begun, !owner));
+      for (Supplier<Outcome> attempt : begun) {
+        if (Begun.isInvalid(attempt)) {
+          // A replaced server may not have heard of a new family, setting or grant, so its verdict
+          // must be confirmed.
+          return outcomes.thenCombine(
+              fenceCheck.fresh(), (all, isOwner) -> isOwner ? all : outcomesOf(begun, true));
+        }
+      }
+      return outcomes;
     }
 
     /** From the last, since edits are applied in order, and so one wait is usually enough. */
-    private static void completeOnceDecided(
-        List<Supplier<Outcome>> attempts, CompletableFuture<Boolean> decided) {
+    private void completeOnceDecided(
+        List<Supplier<Outcome>> attempts, CompletableFuture<List<Outcome>> outcomes) {
       for (int i = attempts.size() - 1; i >= 0; i--) {
         if (attempts.get(i) instanceof Begun last && !last.outcome().isDone()) {
-          last.outcome().thenRun(() -> completeOnceDecided(attempts, decided));
+          last.outcome().thenRun(() -> completeOnceDecided(attempts, outcomes));
           return;
         }
       }
-      decided.complete(true);
+      try {
+        outcomes.complete(outcomesOf(attempts, false));
+      } catch (RuntimeException | Error e) {
+        outcomes.completeExceptionally(e);
+      }
     }
 
     private List<Outcome> outcomesOf(List<Supplier<Outcome>> begun, boolean replaced) {
@@ -299,11 +332,6 @@ public final class WriteHandler {
     }
 
     @Override
-    public Outcome refused(Refusal refusal) {
-      return ReplyWire.refused(refusal);
-    }
-
-    @Override
     public int replyBytes(Outcome answer) {
       return 0;
     }
@@ -314,11 +342,7 @@ public final class WriteHandler {
       if (request.hasSentAt()) {
         reply.setNow(transit.now());
       }
-      return reply
-          .addAllOutcomes(answers)
-          .setNextAppendMicros(nextAppendMicros())
-          .setProgress(progress)
-          .build();
+      return reply.addAllOutcomes(answers).setProgress(progress).build();
     }
   }
 }

@@ -3,20 +3,24 @@ package io.refloat.server.scheduling;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Metrics;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.SequencedMap;
+import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs so many tasks at once. A table takes no more slots than it leaves free, so that one which
- * comes later need not wait at all. A slot that is freed goes to the table that holds the fewest,
- * and within a table to the task whose deadline is nearest. After an outage that is the one which
- * has waited longest in its client, and not the one which happened to arrive first. What waits here
- * has been admitted against the memory budget, and that is its bound.
+ * Runs so many tasks at once. A flow takes no more slots than it leaves free, so that one which
+ * comes later need not wait at all. A slot that is freed goes to the flow that has cost least of
+ * late, and within a flow to the task whose deadline is nearest. After an outage that is the one
+ * which has waited longest in its client, and not the one which happened to arrive first. What
+ * waits here has been admitted against the memory budget, and that is its bound.
+ *
+ * <p>By that rule two flows have the same slots whatever their priorities. So one of low priority
+ * lends each slot that it could have to any of normal priority that is ahead of it.
  */
 final class FairQueue {
   /** Work in two parts, of which only the first needs a slot. */
@@ -29,18 +33,34 @@ final class FairQueue {
     Runnable run(boolean queued);
   }
 
-  private static final class Table {
-    final long id;
-    final Queue<Waiting> waiting = new PriorityQueue<>();
-    int running;
+  /** One flow's place in one queue, whose lock guards it. */
+  static final class Line {
+    private final Flow flow;
+    private final Queue<Waiting> tasks = new PriorityQueue<>(1);
+    private volatile boolean hasWaiting;
+    private int running;
 
-    Table(long id) {
-      this.id = id;
+    // Fixed while it is among those that wait.
+    private double rank;
+    private long turn;
+
+    Line(Flow flow) {
+      this.flow = flow;
+    }
+
+    boolean hasWaiting() {
+      return hasWaiting;
     }
   }
 
-  private record Waiting(Table table, Task task, long sinceNanos, long dueNanos, long number)
+  /** Its slot counts for {@code holder}. */
+  private record Waiting(
+      Line line, Line holder, Task task, long sinceNanos, long dueNanos, long number)
       implements Comparable<Waiting> {
+    Waiting inSlotOf(Line lender) {
+      return new Waiting(line, lender, task, sinceNanos, dueNanos, number);
+    }
+
     @Override
     public int compareTo(Waiting other) {
       long later = dueNanos - other.dueNanos;
@@ -52,12 +72,17 @@ final class FairQueue {
   private final Executor threads;
   private final Metrics.Timer waits;
 
-  // Guarded by this. The table that was served longest ago comes first.
-  private final SequencedMap<Long, Table> tables = new LinkedHashMap<>();
+  // Guarded by this.
+  private final NavigableSet<Line> waitingLines =
+      new TreeSet<>(
+          Comparator.<Line>comparingDouble(line -> line.rank).thenComparingLong(line -> line.turn));
   private int slots;
   private int running;
-  private int waiting;
-  private long submitted;
+  private long numbered;
+  private @Nullable Line largest;
+
+  /** Changed only under the lock. */
+  private volatile int waiting;
 
   /** {@code threads} must have one for each slot. */
   FairQueue(String name, Environment environment, int slots, Executor threads) {
@@ -73,33 +98,41 @@ final class FairQueue {
   }
 
   /** Never blocks. */
-  void submit(long tableId, long dueNanos, Task task) {
+  void submit(Line line, long dueNanos, Task task) {
     Waiting entry;
+    long now = environment.nanos();
+    line.flow.charge(Cost.TURN, now);
+    boolean mayHaveToLend;
     synchronized (this) {
-      Table table = tables.computeIfAbsent(tableId, Table::new);
-      entry = new Waiting(table, task, environment.nanos(), dueNanos, submitted++);
-      if (!table.waiting.isEmpty() || !hasSlotFor(table)) {
-        table.waiting.add(entry);
-        waiting++;
+      entry = new Waiting(line, line, task, now, dueNanos, numbered++);
+      if (line.hasWaiting || !hasSlotFor(line)) {
+        add(entry);
         return;
       }
-      take(table);
+      mayHaveToLend = mayHaveToLend(line);
+      if (mayHaveToLend) {
+        add(entry);
+      } else {
+        take(line);
+      }
     }
-    threads.execute(() -> workOff(entry, false));
+    if (mayHaveToLend) {
+      takeWhatFits().forEach(this::startQueued);
+    } else {
+      threads.execute(() -> workOff(entry, false));
+    }
   }
 
   /** Runs the task on the calling thread, unless it would have to wait for a slot. */
-  boolean tryHere(long tableId, Task task) {
-    Table table;
+  boolean tryHere(Line line, Task task) {
     synchronized (this) {
-      table = tables.containsKey(tableId) ? tables.get(tableId) : new Table(tableId);
-      if (!table.waiting.isEmpty() || !hasSlotFor(table)) {
+      if (line.hasWaiting || !hasSlotFor(line) || mayHaveToLend(line)) {
         return false;
       }
-      take(table);
+      take(line);
     }
     waits.recordNanos(0);
-    Runnable rest = runInSlot(table, task, false);
+    Runnable rest = runInSlot(line, line, task, false);
     takeWhatFits().forEach(this::startQueued);
     rest.run();
     return true;
@@ -113,12 +146,7 @@ final class FairQueue {
     takeWhatFits().forEach(this::startQueued);
   }
 
-  synchronized boolean hasWaiting(long tableId) {
-    Table table = tables.get(tableId);
-    return table != null && !table.waiting.isEmpty();
-  }
-
-  synchronized int depth() {
+  int depth() {
     return waiting;
   }
 
@@ -133,70 +161,122 @@ final class FairQueue {
       due.subList(1, due.size()).forEach(this::startQueued);
       Waiting entry = due.getFirst();
       waits.record(environment.since(entry.sinceNanos()));
-      runInSlot(entry.table(), entry.task(), queued).run();
+      runInSlot(entry.line(), entry.holder(), entry.task(), queued).run();
       queued = true;
     }
   }
 
-  private Runnable runInSlot(Table table, Task task, boolean queued) {
+  private Runnable runInSlot(Line line, Line holder, Task task, boolean queued) {
     Runnable rest = null;
     try {
       rest = task.run(queued);
       return rest;
     } finally {
-      giveBack(table);
+      giveBack(line, holder);
       if (rest == null) {
         takeWhatFits().forEach(this::startQueued);
       }
     }
   }
 
-  private synchronized List<Waiting> takeWhatFits() {
+  @SuppressWarnings("NonAtomicVolatileUpdate")
+  private synchronized void add(Waiting entry) {
+    Line line = entry.line();
+    line.tasks.add(entry);
+    waiting++;
+    if (!line.hasWaiting) {
+      line.hasWaiting = true;
+      line.flow.callersWaitingLines.incrementAndGet();
+      enlist(line);
+    }
+  }
+
+  /** What is added after the look without the lock has found the slots as they are now. */
+  private List<Waiting> takeWhatFits() {
     if (waiting == 0) {
       return List.of();
     }
     var due = new ArrayList<Waiting>();
-    for (Table next = nextTable(); next != null; next = nextTable()) {
-      due.add(next.waiting.remove());
-      waiting--;
-      take(next);
+    synchronized (this) {
+      for (Line next = nextLine(); next != null; next = nextLine()) {
+        take(next);
+        due.add(takeFirstOf(userOfSlotOf(next)).inSlotOf(next));
+      }
     }
     return due;
   }
 
-  private @Nullable Table nextTable() {
-    Table best = null;
-    for (Table table : tables.values()) {
-      if (!table.waiting.isEmpty() && (best == null || table.running < best.running)) {
-        best = table;
+  @SuppressWarnings("NonAtomicVolatileUpdate")
+  private synchronized Waiting takeFirstOf(Line line) {
+    waitingLines.remove(line);
+    Waiting first = line.tasks.remove();
+    waiting--;
+    if (line.tasks.isEmpty()) {
+      line.hasWaiting = false;
+      line.flow.callersWaitingLines.decrementAndGet();
+    } else {
+      enlist(line);
+    }
+    return first;
+  }
+
+  private synchronized void enlist(Line line) {
+    line.rank = line.flow.rank(environment.nanos());
+    line.turn = numbered++;
+    waitingLines.add(line);
+  }
+
+  private synchronized @Nullable Line nextLine() {
+    if (freeSlots() > 0) {
+      for (Line line : waitingLines) {
+        if (hasSlotFor(line)) {
+          return line;
+        }
       }
     }
-    return best != null && hasSlotFor(best) ? best : null;
+    return null;
   }
 
-  private boolean hasSlotFor(Table table) {
-    return slots - running > table.running || slots - runningWithinShares() > table.running;
+  private synchronized boolean mayHaveToLend(Line line) {
+    return waiting > 0 && !line.flow.mindsWaiting();
   }
 
-  /** After a resize a table may hold more than half of the slots. That must shut no other out. */
-  private int runningWithinShares() {
-    int counted = 0;
-    for (Table table : tables.values()) {
-      counted += Math.min(table.running, (slots + 1) / 2);
+  private synchronized Line userOfSlotOf(Line holder) {
+    if (!holder.flow.mindsWaiting()) {
+      for (Line ahead : waitingLines.headSet(holder)) {
+        if (ahead.flow.mindsWaiting()) {
+          return ahead;
+        }
+      }
     }
-    return counted;
+    return holder;
   }
 
-  private void take(Table table) {
+  private synchronized boolean hasSlotFor(Line line) {
+    return freeSlots() > line.running;
+  }
+
+  /** After a resize a flow may hold more than half of the slots. That must shut no other out. */
+  private synchronized int freeSlots() {
+    int beyondItsShare = largest == null ? 0 : Math.max(largest.running - (slots + 1) / 2, 0);
+    return slots - running + beyondItsShare;
+  }
+
+  private synchronized void take(Line line) {
     running++;
-    table.running++;
-    tables.putLast(table.id, table);
+    line.running++;
+    if (largest == null || line.running > largest.running) {
+      largest = line;
+    }
   }
 
-  private synchronized void giveBack(Table table) {
+  private synchronized void giveBack(Line line, Line holder) {
     running--;
-    if (--table.running == 0 && table.waiting.isEmpty()) {
-      tables.remove(table.id);
+    holder.running--;
+    // Its rank was taken before this task was charged.
+    if (line.hasWaiting) {
+      waitingLines.remove(line);
+      enlist(line);
     }
   }
 }

@@ -4,16 +4,15 @@ import io.refloat.environment.Deadline;
 import io.refloat.environment.Environment;
 import io.refloat.environment.WorkerPool;
 import io.refloat.protocol.Limits;
+import io.refloat.server.tenants.TenantLimits;
 import io.refloat.shard.budget.MemoryBudget;
-import io.refloat.shard.budget.MemoryBudget.Reservation;
 import io.refloat.shard.budget.MemoryBudget.Use;
 import io.refloat.shard.budget.MemoryMeter;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,10 +27,7 @@ public final class RequestScheduler implements AutoCloseable {
   /** For a shard that is not here, whose requests are about to be refused. */
   public static final long NO_TABLE = 0;
 
-  /** Enough that slow storage still answers hundreds of requests a second. */
-  private static final int STORAGE_SLOTS = 512;
-
-  private static final int STORAGE_SLOTS_IN_RECOVERY = STORAGE_SLOTS / 4;
+  private static final int STORAGE_SLOTS_IN_RECOVERY = ReadConcurrency.MOST_SLOTS / 4;
   private static final int LEAST_STORAGE_SLOTS = 16;
 
   /** Each step of an open queues for a processor behind all requests that hold a slot. */
@@ -46,22 +42,28 @@ public final class RequestScheduler implements AutoCloseable {
   private static final int ROOM_PER_CREDIT = 8;
 
   /**
-   * The most while tables share the server. What one has in flight lies ahead of the others all the
+   * The most while flows share the server. What one has in flight lies ahead of the others all the
    * way: in the network, the log and the file nodes. It does not shrink with the table's backlog,
    * or a few thousand reads that wait for storage would slow its puts to a trickle.
    */
   private static final int MOST_SHARED_CREDIT_BYTES = 768 << 10;
 
-  /** What waited for a recovery has been answered after this long, or has run out of time. */
-  private static final Duration LONGEST_BACKLOG = Duration.ofMinutes(1);
+  /** A backlog in the clients shows only in their calls, which may be this far apart. */
+  private static final Duration BACKLOG_LASTS = Duration.ofSeconds(1);
 
-  private static final Duration STARVED_TURN = Duration.ofMillis(50);
+  /** All slots for storage share this, so other threads wait no longer behind many than a few. */
+  private static final long STARVED_ROUND_NANOS = Duration.ofMillis(200).toNanos();
 
   /** The weight of the past in {@link #usualWaitNanos}. */
   private static final int SMOOTHING = 16;
 
   private final Environment environment;
   private final MemoryBudget budget;
+  private final Flows flows;
+  private final UsageLedger usage;
+  private final RequestRoom room;
+  private final BulkPace pace;
+  private final ReadConcurrency concurrency;
   private final WorkerPool workers;
   private final TurnBudget turns;
   private final FairQueue processors;
@@ -73,16 +75,15 @@ public final class RequestScheduler implements AutoCloseable {
   /** Large reads count only as far as they are small, since the rest has a budget of its own. */
   private final AtomicLong usualReadBytes = new AtomicLong(MemoryMeter.SMALL_READ_BYTES / 2);
 
+  private final LongAdder itemsAdmitted = new LongAdder();
   private volatile boolean recovering;
   private volatile long backlogEndsNanos;
   private volatile long gaveWayNanos;
 
-  // Guarded by this.
-  private final Map<Long, Long> admittedByTable = new HashMap<>();
-  private long lastTable = NO_TABLE;
+  // Changed only under the lock.
+  private volatile @Nullable Flow lastFlow;
+  private volatile boolean shared;
   private long sharedUntilNanos;
-  private boolean shared;
-  private boolean hasOversizedCall;
 
   /**
    * Starts no thread yet.
@@ -92,6 +93,17 @@ public final class RequestScheduler implements AutoCloseable {
   public RequestScheduler(Environment environment, MemoryBudget budget, Executor afterTurn) {
     this.environment = environment;
     this.budget = budget;
+    flows = new Flows(environment);
+    usage = new UsageLedger(flows, environment);
+    concurrency = new ReadConcurrency(environment);
+    room = new RequestRoom(budget);
+    pace = new BulkPace(environment);
+    environment
+        .metrics()
+        .gauge(
+            "refloat_overloaded_flows",
+            "Pairs of a caller and a table whose excess is being shed.",
+            () -> (double) flows.countOverloaded());
     backlogEndsNanos = environment.nanos();
     gaveWayNanos = backlogEndsNanos;
     turns = new TurnBudget(environment, afterTurn);
@@ -105,70 +117,62 @@ public final class RequestScheduler implements AutoCloseable {
 
   @Override
   public void close() {
+    pace.close();
     workers.stop();
   }
 
-  /**
-   * Reserves the memory of a call, and returns what gives it back; or null if there is no room. A
-   * table may hold as much as is left free, so the busiest is refused first, and a quiet one last.
-   */
-  public @Nullable Runnable admit(long table, long bytes) {
-    noteCallFor(table);
-    synchronized (this) {
-      if (admittedByTable.containsKey(table) && roomFor(table) <= 0) {
-        return null;
-      }
-      boolean oversized = isOversized(bytes);
-      long counted = oversized ? countedOfOversized() : bytes;
-      Reservation reservation =
-          oversized && hasOversizedCall ? null : budget.tryReserve(Use.REQUEST, counted);
-      if (reservation == null) {
-        return null;
-      }
-      hasOversizedCall |= oversized;
-      admittedByTable.merge(table, counted, Long::sum);
-      return () -> release(table, counted, oversized, reservation);
+  /** Lets a call in, or as many of its items as there is room for and are not shed. */
+  public Admission admit(Admission.Call call) {
+    long now = environment.nanos();
+    var admission = new Admission(call, flows, room, pace, now);
+    itemsAdmitted.add(call.items().count());
+    noteCallOf(admission.firstFlow(), now);
+    if (admission.oldestWaitNanos() > 2 * Arrears.HARMLESS_WAIT_NANOS) {
+      backlogEndsNanos = now + BACKLOG_LASTS.toNanos();
     }
+    return admission;
   }
 
-  /** Whether other calls may be refused while one that was admitted with so much is held. */
-  public synchronized boolean mayKeepOthersOut(long table, long bytes) {
-    return bytes > countedOfOversized() || roomFor(table) <= 0;
+  public TenantLimits limits() {
+    return flows.limits;
+  }
+
+  public UsageLedger usage() {
+    return usage;
+  }
+
+  /** Blocks until a chunk of a bulk load may be written. */
+  public LoadTurn admitChunk(String caller, long table, long bytes) {
+    Flow flow = flows.of(new Caller(caller, Caller.Priority.NORMAL), table);
+    return new LoadTurn(flow, bytes, pace, environment);
+  }
+
+  /** All that have asked, since the process began. */
+  long itemsAdmitted() {
+    return itemsAdmitted.sum();
   }
 
   /** Whether a call of this size might be admitted, and so is worth parsing. */
-  public synchronized boolean hasRoomFor(long bytes) {
-    return !(hasOversizedCall && isOversized(bytes));
+  public boolean hasRoomFor(long bytes) {
+    return room.hasRoomFor(bytes);
   }
 
   /**
-   * A large call must get in without waiting for the server to be idle. So if the budget has no
-   * room for it, it takes most of its memory from the heap's slack, which has room for one.
+   * How much one client may have unanswered for a flow. It shrinks as the flow's room does, so that
+   * clients keep their backlogs to themselves before any of them has to be refused.
    */
-  private boolean isOversized(long bytes) {
-    return bytes > countedOfOversized()
-        && bytes > Math.min(budget.capacity() / 4, budget.available(Use.REQUEST));
-  }
-
-  /** Within the part of the budget that reads can never take from requests. */
-  private long countedOfOversized() {
-    return budget.capacity() / 16;
-  }
-
-  /**
-   * How much one client may have unanswered for a table. It shrinks as the table's room does, so
-   * that clients keep their backlogs to themselves before any of them has to be refused.
-   */
-  public synchronized int credit(long table) {
+  public int credit(Flow flow) {
     if (isShortOfTimeToOpen()) {
       return LEAST_CREDIT_BYTES;
     }
     int most = shared ? MOST_SHARED_CREDIT_BYTES : MOST_CREDIT_BYTES;
-    return Math.clamp(roomFor(table) / ROOM_PER_CREDIT, LEAST_CREDIT_BYTES, most);
+    long fitting = Math.min(room.roomFor(flow) / ROOM_PER_CREDIT, pace.mostCredit(flow));
+    return Math.clamp(fitting, LEAST_CREDIT_BYTES, most);
   }
 
-  public boolean isShortOfProcessors(long table) {
-    return processors.hasWaiting(table);
+  /** Whether any work waits for a processor, so that a long batch should let it go on. */
+  public boolean areProcessorsWanted() {
+    return processors.depth() > 0;
   }
 
   public boolean areReadsWaitingForMemory() {
@@ -180,20 +184,20 @@ public final class RequestScheduler implements AutoCloseable {
     return MemoryMeter.forRead(budget, deadline);
   }
 
-  /** The same for one that may wait, in its table's turn. */
-  public MemoryMeter meter(Deadline deadline, long table) {
-    return MemoryMeter.forRead(budget, deadline, table);
+  /** The same for one that may wait, in its flow's turn. */
+  public MemoryMeter meter(Deadline deadline, Flow flow) {
+    return MemoryMeter.forRead(budget, deadline, flow.number);
   }
 
-  /** Runs work that never waits, in its table's turn, and then the rest that it returns. */
-  public void compute(long table, long dueNanos, Supplier<Runnable> work) {
-    processors.submit(table, dueNanos, _ -> work.get());
+  /** Runs work that never waits, in its flow's turn, and then the rest that it returns. */
+  public void compute(Flow flow, long dueNanos, Supplier<Runnable> work) {
+    processors.submit(flow.forProcessors, dueNanos, _ -> work.get());
   }
 
-  /** The same on the calling thread, if it has the time, and the table's turn is now. */
-  public boolean tryToComputeHere(long table, Supplier<Runnable> work) {
+  /** The same on the calling thread, if it has the time, and the flow's turn is now. */
+  public boolean tryToComputeHere(Flow flow, boolean isPatient, Supplier<Runnable> work) {
     long start = environment.nanos();
-    if (!turns.hasTimeLeft() || !processors.tryHere(table, _ -> work.get())) {
+    if (!turns.hasTimeLeft(isPatient) || !processors.tryHere(flow.forProcessors, _ -> work.get())) {
       return false;
     }
     turns.chargeSince(start);
@@ -215,9 +219,9 @@ public final class RequestScheduler implements AutoCloseable {
    * served whatever had a moment left would work flat out, and answer nobody in time.
    */
   public void await(
-      long table, long dueNanos, Deadline deadline, Supplier<Runnable> work, Runnable tooLate) {
+      Flow flow, long dueNanos, Deadline deadline, Supplier<Runnable> work, Runnable tooLate) {
     storage.submit(
-        table,
+        flow.forStorage,
         dueNanos,
         queued -> {
           giveWayIfStarved();
@@ -239,7 +243,8 @@ public final class RequestScheduler implements AutoCloseable {
    * queue is empty. Meanwhile no caller would be told that its call is still at work.
    */
   private void giveWayIfStarved() {
-    if (environment.isStarved() && environment.since(gaveWayNanos).compareTo(STARVED_TURN) > 0) {
+    if (environment.isStarved()
+        && environment.nanos() - gaveWayNanos > STARVED_ROUND_NANOS / storageSlots()) {
       gaveWayNanos = environment.nanos();
       try {
         environment.sleep(Duration.ZERO);
@@ -249,18 +254,19 @@ public final class RequestScheduler implements AutoCloseable {
     }
   }
 
-  /** Whether clients may still have requests that waited for the last recovery. */
-  public boolean hasRecoveredLately() {
-    return environment.nanos() - backlogEndsNanos < 0;
-  }
-
-  /** While shards are being recovered, fewer requests may wait for storage at once. */
+  /**
+   * Called several times a second. While shards are being recovered, fewer requests may wait for
+   * storage at once.
+   */
   public void yieldToRecovery(boolean recovering) {
     this.recovering = recovering;
-    if (recovering) {
-      backlogEndsNanos = environment.nanos() + LONGEST_BACKLOG.toNanos();
-    }
+    pace.yieldToRecovery(recovering);
+    concurrency.afterAWhile();
     storage.resize(storageSlots());
+  }
+
+  public boolean isRecovering() {
+    return recovering;
   }
 
   private boolean isShortOfTimeToOpen() {
@@ -271,61 +277,57 @@ public final class RequestScheduler implements AutoCloseable {
   public void noteWaitingRead(long peakBytes) {
     long sample = Math.min(peakBytes, MemoryMeter.SMALL_READ_BYTES);
     usualReadBytes.updateAndGet(usual -> usual + (sample - usual) / SMOOTHING);
+    concurrency.afterARead();
     storage.resize(storageSlots());
   }
 
   /**
    * No more reads begin than can end. With more, each would hold a part of the memory that it needs
-   * and wait for the rest, and they would go on one at a time. A table takes half of the slots.
+   * and wait for the rest, and they would go on one at a time. A flow takes half of the slots.
    */
   private int storageSlots() {
     if (isShortOfTimeToOpen()) {
       return STORAGE_SLOTS_IN_A_STARVED_RECOVERY;
     }
-    if (environment.isStarved() && hasRecoveredLately()) {
-      return LEAST_STORAGE_SLOTS;
-    }
-    int most = recovering ? STORAGE_SLOTS_IN_RECOVERY : STORAGE_SLOTS;
+    int most =
+        Math.min(concurrency.slots(), recovering ? STORAGE_SLOTS_IN_RECOVERY : Integer.MAX_VALUE);
     return Math.clamp(
         budget.capacity() * 3 / 4 / Math.max(usualReadBytes.get(), 1), LEAST_STORAGE_SLOTS, most);
   }
 
   /**
-   * Whether requests are queueing for storage or processors, so that work which can wait should.
+   * Whether requests are queueing, here or in their clients, so that work which can wait should.
    */
   public boolean hasBacklog() {
-    return storage.depth() > 0 || processors.depth() > 0;
+    return storage.depth() > 0
+        || processors.depth() > 0
+        || environment.nanos() - backlogEndsNanos < 0;
   }
 
-  /** The server counts as shared until its calls have all been for one table for a while. */
-  private void noteCallFor(long table) {
-    long now = environment.nanos();
+  /** Whether a recovery or clients are waiting, which both go before work in the background. */
+  public boolean isBusy() {
+    return recovering || hasBacklog();
+  }
+
+  /** The server counts as shared until its calls have all been of one flow for a while. */
+  private void noteCallOf(Flow flow, long now) {
+    if (flow.table == NO_TABLE || (!shared && flow.equals(lastFlow))) {
+      return;
+    }
     synchronized (this) {
-      boolean another = table != lastTable && table != NO_TABLE && lastTable != NO_TABLE;
-      lastTable = table == NO_TABLE ? lastTable : table;
+      boolean another = lastFlow != null && !flow.equals(lastFlow);
+      lastFlow = flow;
       sharedUntilNanos = another ? now + Limits.CALL_TIMEOUT.toNanos() : sharedUntilNanos;
       boolean isShared = another || (shared && now - sharedUntilNanos < 0);
       if (isShared != shared) {
         shared = isShared;
-        processors.resize(processorSlots(shared));
+        processors.resize(processorSlots(isShared));
       }
     }
   }
 
-  /** A table takes at most half of the slots: all processors if it is alone, and else half. */
+  /** A flow takes at most half of the slots: all processors if it is alone, and else half. */
   private int processorSlots(boolean isShared) {
     return isShared ? Math.max(environment.processors(), 2) : 2 * environment.processors();
-  }
-
-  private long roomFor(long table) {
-    return budget.available(Use.REQUEST) - admittedByTable.getOrDefault(table, 0L);
-  }
-
-  private void release(long table, long bytes, boolean oversized, Reservation reservation) {
-    synchronized (this) {
-      hasOversizedCall &= !oversized;
-      admittedByTable.computeIfPresent(table, (_, held) -> held == bytes ? null : held - bytes);
-    }
-    reservation.close();
   }
 }

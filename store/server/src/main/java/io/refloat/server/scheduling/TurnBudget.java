@@ -9,6 +9,9 @@ final class TurnBudget {
   /** Several times what waking another thread costs, and too little for anybody to notice. */
   private static final long MOST_NANOS = 250_000;
 
+  /** A beat brings all its writes in one turn. Each that was handed on would split the append. */
+  private static final long MOST_NANOS_ON_A_BEAT = 5_000_000;
+
   private final Environment environment;
   private final Executor afterTurn;
 
@@ -20,8 +23,8 @@ final class TurnBudget {
     this.afterTurn = afterTurn;
   }
 
-  boolean hasTimeLeft() {
-    return spentNanos.get().get() < MOST_NANOS;
+  boolean hasTimeLeft(boolean isPatient) {
+    return spentNanos.get().get() < (isPatient ? MOST_NANOS_ON_A_BEAT : MOST_NANOS);
   }
 
   void chargeSince(long startNanos) {

@@ -27,16 +27,17 @@ public final class FenceCheck {
 
   private final WriteAheadLog log;
   private final Supplier<StorageSpace> space;
-  private final Consumer<ClockReading> clocks;
+  private final Supplier<Consumer<ClockReading>> clocks;
   private final Duration patience;
   private final Lifetime lifetime;
   private final SharedRounds rounds;
   private final SharedRounds clockRounds;
 
+  /** {@code clocks} gives what takes in the clocks of a round that is about to begin. */
   public FenceCheck(
       WriteAheadLog log,
       Supplier<StorageSpace> space,
-      Consumer<ClockReading> clocks,
+      Supplier<Consumer<ClockReading>> clocks,
       Duration patience,
       Executor afterTurn,
       Lifetime lifetime) {
@@ -74,7 +75,7 @@ public final class FenceCheck {
     if (lifetime.environment().isStarved()) {
       clockRounds.join();
     } else {
-      log.confirmUnfenced(clocks);
+      log.confirmUnfenced(clocks.get());
     }
   }
 
@@ -88,7 +89,7 @@ public final class FenceCheck {
     Environment environment = lifetime.environment();
     Environment.Alarm late =
         environment.after(environment.stretched(patience), () -> unfenced.complete(false));
-    log.confirmUnfenced(clocks)
+    log.confirmUnfenced(clocks.get())
         .whenComplete((yes, failure) -> unfenced.complete(failure == null && yes));
     return unfenced.whenComplete((_, _) -> late.cancel());
   }

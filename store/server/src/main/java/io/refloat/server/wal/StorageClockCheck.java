@@ -48,7 +48,7 @@ public final class StorageClockCheck implements TimeChecks.LogHolders {
     this.agrees = agrees;
     this.timeouts = timeouts;
     this.environment = environment;
-    this.rounds = new SharedRounds(this::ask, afterTurn, log.beat()::runInTimeForNext);
+    this.rounds = new SharedRounds(this::ask, afterTurn);
   }
 
   @Override
@@ -82,7 +82,7 @@ public final class StorageClockCheck implements TimeChecks.LogHolders {
   private void watch() {
     if (!watching.getAndSet(true)) {
       environment.after(
-          environment.stretched(timeouts.lagCheck()),
+          environment.untilRound(environment.stretched(timeouts.lagCheck())),
           () -> {
             watching.set(false);
             Round round = latest;

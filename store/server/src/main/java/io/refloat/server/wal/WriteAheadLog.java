@@ -27,10 +27,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Group commit. Edits of all shards join one queue, and a {@link #step} sends what has gathered
  * there as soon as few enough appends are outstanding: at once when the server is idle, and in ever
- * larger entries as it gets busier. Small writes from many clients also wait for the {@link
- * GroupCommitTimer}. The step also applies each entry that has become durable, which answers its
- * requests. It runs on the network thread that has brought the news. The first append that fails
- * ends the incarnation.
+ * larger entries as it gets busier. It has no timer: writes that may wait share an entry because
+ * they arrive together, on the port's {@link io.refloat.protocol.Beat}. The step also applies each
+ * entry that has become durable, which answers its requests. It runs on the network's loop for
+ * logs. The first append that fails ends the incarnation.
  *
  * <p>An entry is edits back to back, perhaps {@linkplain LogEntryCodec compressed}, though
  * positions count their full size: each carries its length, checksum, epoch and counter. The queues
@@ -57,7 +57,6 @@ public final class WriteAheadLog {
   private final LogWriter writer;
 
   private final LogEntryCodec codec = new LogEntryCodec();
-  private final GroupCommitTimer beat;
   private final Duration probeEvery;
   private final Lifetime lifetime;
   private final Environment environment;
@@ -74,29 +73,19 @@ public final class WriteAheadLog {
   /** How long appends have lately taken. One stall counts for too little to make the log slow. */
   private volatile long usualNanos;
 
-  /** Some of what is unsent should not wait for the beat. */
+  /** What is unsent is worth an append of its own. */
   private volatile boolean hurried;
-
-  /** An alarm is set for the beat, and a step will look at what is unsent then. */
-  private volatile boolean gathering;
 
   /** The step's own. */
   private long bytesInFlight;
 
   /** An idle server appends {@code probeEvery} too, or nobody would learn that it cannot. */
-  public WriteAheadLog(
-      LogWriter writer,
-      GroupCommitTimer beat,
-      Duration probeEvery,
-      Executor afterTurn,
-      Lifetime lifetime) {
+  public WriteAheadLog(LogWriter writer, Duration probeEvery, Executor logLoop, Lifetime lifetime) {
     this.writer = writer;
-
-    this.beat = beat;
     this.probeEvery = probeEvery;
     this.lifetime = lifetime;
     this.environment = lifetime.environment();
-    this.steps = new SerialTask(afterTurn, this::step);
+    this.steps = new SerialTask(logLoop, this::step);
     Metrics metrics = environment.metrics();
     appendTimes =
         metrics.timer(
@@ -120,20 +109,14 @@ public final class WriteAheadLog {
     steps.schedule();
   }
 
-  /** The same for a few edits, which may first wait for others. */
-  public void commitOnTheBeat() {
-    if (!gathering) {
-      steps.schedule();
-    }
+  /** The same for a few edits, which may first wait for a quick append that is under way. */
+  public void commitFew() {
+    steps.schedule();
   }
 
   /** Each entry from now on carries the mark that is due. They are asked for one at a time. */
   public void markWith(Supplier<Optional<TimeMark>> due) {
     marks = due;
-  }
-
-  public GroupCommitTimer beat() {
-    return beat;
   }
 
   /**
@@ -256,30 +239,12 @@ public final class WriteAheadLog {
         && usualNanos < QUICK_APPEND_NANOS;
   }
 
-  /** If only the beat is lacking, sets an alarm for it. */
   private boolean isDue() {
-    if (next.awaited) {
-      return true;
-    }
-    if (unsent.isEmpty()) {
-      return false;
-    }
-    Duration wait = hurried ? Duration.ZERO : beat.untilNext();
-    if (!wait.isZero() && !gathering) {
-      gathering = true;
-      environment.after(
-          wait,
-          () -> {
-            gathering = false;
-            steps.schedule();
-          });
-    }
-    return wait.isZero();
+    return next.awaited || !unsent.isEmpty();
   }
 
   private void sendNext() {
     hurried = false;
-    beat.appended(environment.nanos());
     var edits = new ArrayList<Edit>();
     int size = 0;
     while (size < FULL_ENTRY_BYTES && !unsent.isEmpty()) {

@@ -16,6 +16,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LastAnchorsTest {
   private static final ClockLimits LIMITS = ClockLimits.of(Timeouts.DEFAULT);
@@ -55,6 +57,31 @@ class LastAnchorsTest {
           compareFor(1, simulation, clock, standby, second, third);
 
           assertThat(clock.now().running()).isEqualTo(simulation.driver().wallMicros());
+        });
+  }
+
+  /** The coordinator has set this clock back by the length of a suspension. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAnchorThatShowsAStopIsBroughtBackUnlessAStepHasMadeUpForThat(boolean hasStepped) {
+    Simulation.run(
+        1,
+        simulation -> {
+          var server = new Witness(simulation.node("a"));
+          var other = new Witness(simulation.node("b"));
+          var clock = new AnchoredClock(server.clocks(), "a", LIMITS, TimeSteps.NONE);
+          var last = new LastAnchors(clock, LIMITS);
+          Bounds right = server.readBy(clock).wallOffset();
+          clock.restart(TimeSteps.NONE, right);
+          compareFor(10, simulation, clock, other);
+          last.keepOrRestoreFor(other.readBy(clock));
+
+          long stop = 21_000_000;
+          clock.restart(
+              hasStepped ? TimeSteps.NONE.after(stop) : TimeSteps.NONE, right.plus(-stop));
+          last.keepOrRestoreFor(other.readBy(clock));
+
+          assertThat(clock.anchorOf(other.clocks().process()).isEmpty()).isEqualTo(hasStepped);
         });
   }
 

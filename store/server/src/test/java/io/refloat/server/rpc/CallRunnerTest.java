@@ -7,6 +7,7 @@ import io.refloat.environment.Environment;
 import io.refloat.protocol.TrackedReply;
 import io.refloat.protocol.data.Progress;
 import io.refloat.protocol.data.Refusal;
+import io.refloat.server.scheduling.Admissions;
 import io.refloat.server.scheduling.RequestScheduler;
 import io.refloat.shard.budget.MemoryBudget;
 import io.refloat.shard.file.ReadScope;
@@ -25,6 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class CallRunnerTest {
   private static final int GETS = 100;
+  private static final CallRunner.Context PLAIN = new CallRunner.Context() {};
 
   @ParameterizedTest
   @EnumSource
@@ -42,7 +44,8 @@ class CallRunnerTest {
 
     // An older read, so that these cannot overdraw.
     try (var _ = budget.reserve(MemoryBudget.Use.LARGE_READ, 1)) {
-      new CallRunner<>(gets, call, scheduler, environment).start(_ -> 1);
+      new CallRunner<>(gets, call, Admissions.of(scheduler, GETS, 0), scheduler, environment)
+          .start(PLAIN);
       gets.firstTurnEnded.join();
     }
 
@@ -73,7 +76,8 @@ class CallRunnerTest {
     var call = new PendingCall<>(gets, terms, environment, reply);
     var scheduler = new RequestScheduler(environment, budget, Runnable::run);
 
-    new CallRunner<>(gets, call, scheduler, environment).start(_ -> 1);
+    new CallRunner<>(gets, call, Admissions.of(scheduler, GETS, 0), scheduler, environment)
+        .start(PLAIN);
 
     assertThat(reply.join()).hasSize(GETS).containsOnly(false);
     reply.sent().complete(true);
@@ -102,7 +106,8 @@ class CallRunnerTest {
     var scheduler =
         new RequestScheduler(environment, new MemoryBudget(environment, 32 << 20), Runnable::run);
 
-    new CallRunner<>(gets, call, scheduler, environment).start(_ -> 1);
+    new CallRunner<>(gets, call, Admissions.of(scheduler, GETS, 0), scheduler, environment)
+        .start(PLAIN);
 
     assertThat(reply)
         .failsWithin(Duration.ofMinutes(1))
@@ -151,7 +156,7 @@ class CallRunnerTest {
         simulation -> {
           var items = new SmallCall(ReadScope.MOST_MOVES_AT_ONCE / 4);
 
-          var reply = start(items, simulation.node("server"), _ -> 1);
+          var reply = start(items, simulation.node("server"), PLAIN);
 
           assertThat(items.done).containsExactly(0);
           assertThat(reply.get()).containsOnly(true);
@@ -169,11 +174,6 @@ class CallRunnerTest {
           var opened = new CompletableFuture<Boolean>();
           var context =
               new CallRunner.Context() {
-                @Override
-                public long tableOf(long shardId) {
-                  return 1;
-                }
-
                 @Override
                 public @Nullable CompletableFuture<?> holdFor(long shardId) {
                   return shardId == 0 && items.done.isEmpty() ? opened : null;
@@ -225,7 +225,7 @@ class CallRunnerTest {
 
   private static List<Boolean> answersTo(GetsThatStopHalfway items, SimulatedNode node)
       throws Exception {
-    return start(items, node, _ -> 1).get();
+    return start(items, node, PLAIN).get();
   }
 
   private static TrackedReply<List<Boolean>> start(
@@ -236,7 +236,8 @@ class CallRunnerTest {
             null, Progress::newBuilder, new WaitingCallers(() -> false).callOf("caller"), () -> {});
     var call = new PendingCall<>(items, terms, node, reply);
     var scheduler = new RequestScheduler(node, new MemoryBudget(node, 32 << 20), Runnable::run);
-    new CallRunner<>(items, call, scheduler, node).start(context);
+    new CallRunner<>(items, call, Admissions.of(scheduler, items.count(), 0), scheduler, node)
+        .start(context);
     return reply;
   }
 
@@ -333,6 +334,11 @@ class CallRunnerTest {
     @Override
     public Boolean refused(Refusal refusal) {
       return false;
+    }
+
+    @Override
+    public @Nullable Refusal refusalIn(Boolean answer) {
+      return answer ? null : RequestRefusals.TOO_LATE;
     }
 
     @Override

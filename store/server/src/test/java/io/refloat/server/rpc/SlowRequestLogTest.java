@@ -5,6 +5,9 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.refloat.environment.Environment;
+import io.refloat.protocol.Callers;
+import io.refloat.protocol.TrackedReply;
 import io.refloat.protocol.data.Progress;
 import io.refloat.protocol.data.Refusal;
 import io.refloat.protocol.data.ScanRequest;
@@ -15,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class SlowRequestLogTest {
@@ -26,10 +30,9 @@ class SlowRequestLogTest {
         1,
         simulation -> {
           var log = new SlowRequestLog(simulation.driver(), ofMillis(250), lines::add);
-          Runnable held =
-              log.begin(ScanRequest.getDefaultInstance(), new ReadPage(1), _ -> "t", true);
-          Runnable quick = begin(log, "a", 5);
-          Runnable slow = begin(log, "b'\nERROR", 9_000);
+          Runnable held = begin(log, simulation.driver(), "", 1, true);
+          Runnable quick = begin(log, simulation.driver(), "a", 5, false);
+          Runnable slow = begin(log, simulation.driver(), "b'\nERROR", 9_000, false);
           simulation.driver().sleep(ofMillis(200));
           quick.run();
           simulation.driver().sleep(ofMillis(200));
@@ -53,8 +56,10 @@ class SlowRequestLogTest {
         simulation -> {
           var log = new SlowRequestLog(simulation.driver(), ofMillis(250), lines::add);
           List<Runnable> victims =
-              Stream.generate(() -> begin(log, "victim", 3)).limit(500).toList();
-          Runnable culprit = begin(log, "culprit", 100_000);
+              Stream.generate(() -> begin(log, simulation.driver(), "victim", 3, false))
+                  .limit(500)
+                  .toList();
+          Runnable culprit = begin(log, simulation.driver(), "culprit", 100_000, false);
           simulation.driver().sleep(ofMillis(300));
           victims.forEach(Runnable::run);
           culprit.run();
@@ -64,10 +69,20 @@ class SlowRequestLogTest {
     assertThat(lines).hasSize(11).anyMatch(line -> line.contains("culprit"));
   }
 
-  private static Runnable begin(SlowRequestLog log, String start, long examined) {
+  private static Runnable begin(
+      SlowRequestLog log, Environment clock, String start, long examined, boolean isHeld) {
     var scan = ScanRequest.newBuilder();
     scan.getRangeBuilder().setStart(ByteString.copyFromUtf8(start));
-    return log.begin(scan.build(), new ReadPage(examined), _ -> "t", false);
+    var call =
+        new ArrivedCall<>(
+            scan.build(),
+            new ReadPage(examined),
+            null,
+            Callers.current(),
+            isHeld,
+            clock.nanos(),
+            new TrackedReply<>());
+    return () -> log.ended(call, _ -> "t", clock.nanos());
   }
 
   private record ReadPage(long cellsExamined) implements RowOperations<Boolean, Boolean> {
@@ -99,6 +114,11 @@ class SlowRequestLogTest {
     @Override
     public Boolean refused(Refusal refusal) {
       return false;
+    }
+
+    @Override
+    public @Nullable Refusal refusalIn(Boolean answer) {
+      return answer ? null : RequestRefusals.TOO_LATE;
     }
 
     @Override

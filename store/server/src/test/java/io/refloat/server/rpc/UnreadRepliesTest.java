@@ -8,6 +8,7 @@ import io.refloat.environment.Environment;
 import io.refloat.protocol.TrackedReply;
 import io.refloat.protocol.data.Progress;
 import io.refloat.protocol.data.Refusal;
+import io.refloat.server.scheduling.Admissions;
 import io.refloat.server.scheduling.RequestScheduler;
 import io.refloat.shard.budget.MemoryBudget;
 import io.refloat.shard.file.ReadScope;
@@ -16,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** Large reads whose replies never leave the server. The budget has room for one at a time. */
@@ -112,7 +114,9 @@ class UnreadRepliesTest {
                   server,
                   scheduler,
                   callers.callOf(
-                      "slow", () -> scheduler.mayKeepOthersOut(1, ROW_BYTES), () -> false));
+                      "slow",
+                      Admissions.of(scheduler, 1, ROW_BYTES)::mayKeepOthersOut,
+                      () -> false));
 
           server.sleep(ofSeconds(12));
 
@@ -152,8 +156,8 @@ class UnreadRepliesTest {
         new PendingCall.Terms<List<Boolean>>(null, Progress::newBuilder, standing, () -> {});
     var get = new LargeGet(bytes);
     var call = new PendingCall<>(get, terms, server, reply);
-    var runner = new CallRunner<>(get, call, scheduler, server);
-    runner.start(_ -> 1);
+    var runner = new CallRunner<>(get, call, Admissions.of(scheduler, 1, 0), scheduler, server);
+    runner.start(new CallRunner.Context() {});
     return reply;
   }
 
@@ -187,6 +191,11 @@ class UnreadRepliesTest {
     @Override
     public Boolean refused(Refusal refusal) {
       return false;
+    }
+
+    @Override
+    public @Nullable Refusal refusalIn(Boolean answer) {
+      return answer ? null : RequestRefusals.TOO_LATE;
     }
 
     @Override

@@ -13,10 +13,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RequestSchedulerTest {
-  private static final long TABLE = 1;
-
   @Test
   void aStarvedServerOpensItsShardsBeforeItTakesOnABacklog() {
     Simulation.run(
@@ -25,7 +25,8 @@ class RequestSchedulerTest {
           SimulatedNode node = simulation.driver();
           var scheduler =
               new RequestScheduler(node, new MemoryBudget(node, 32 << 20), Runnable::run);
-          int usualCredit = scheduler.credit(TABLE);
+          Flow flow = Admissions.flowOf(scheduler, Caller.NAMELESS, 1);
+          int usualCredit = scheduler.credit(flow);
           var begun = new AtomicInteger();
           Supplier<Runnable> coldRead =
               () -> {
@@ -35,27 +36,31 @@ class RequestSchedulerTest {
           simulation.showSlowdown(10);
           scheduler.yieldToRecovery(true);
           for (int i = 0; i < 100; i++) {
-            scheduler.await(TABLE, 0, Deadline.after(node, ofMinutes(1)), coldRead, () -> {});
+            scheduler.await(flow, 0, Deadline.after(node, ofMinutes(1)), coldRead, () -> {});
           }
           node.sleep(ofSeconds(1));
           assertThat(begun).hasValueBetween(1, 4);
-          assertThat(scheduler.credit(TABLE)).isLessThan(usualCredit / 10);
+          assertThat(scheduler.credit(flow)).isLessThan(usualCredit / 10);
 
           scheduler.yieldToRecovery(false);
           node.sleep(ofSeconds(1));
-          assertThat(begun).hasValueGreaterThan(7);
-          assertThat(scheduler.credit(TABLE)).isEqualTo(usualCredit);
+          assertThat(begun)
+              .as("reads that have begun, with the shards open")
+              .hasValueGreaterThan(40);
+          assertThat(scheduler.credit(flow)).isEqualTo(usualCredit);
         });
   }
 
-  @Test
-  void onAStarvedServerReadsThatNeverWaitLetOtherThreadsRun() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void onAStarvedServerReadsThatNeverWaitLetOtherThreadsRun(boolean stillRecovers) {
     Simulation.run(
         1,
         simulation -> {
           SimulatedNode node = simulation.driver();
           var scheduler =
               new RequestScheduler(node, new MemoryBudget(node, 32 << 20), Runnable::run);
+          Flow flow = Admissions.flowOf(scheduler, Caller.NAMELESS, 1);
           var done = new AtomicInteger();
           Supplier<Runnable> cachedRead =
               () -> {
@@ -64,9 +69,9 @@ class RequestSchedulerTest {
               };
           simulation.showSlowdown(10);
           scheduler.yieldToRecovery(true);
-          scheduler.yieldToRecovery(false);
+          scheduler.yieldToRecovery(stillRecovers);
           for (int i = 0; i < 1_000; i++) {
-            scheduler.await(TABLE, 0, Deadline.after(node, ofMinutes(1)), cachedRead, () -> {});
+            scheduler.await(flow, 0, Deadline.after(node, ofMinutes(1)), cachedRead, () -> {});
           }
           long start = node.nanos();
           node.sleep(ofMillis(0));

@@ -28,6 +28,7 @@ public final class CompactionPolicy {
   static final long MOST_MICROS_BETWEEN_LOOKS = TimeUnit.MINUTES.toMicros(1);
 
   private final int blockBytes;
+  private final int uncompactedFiles;
 
   // Guarded by this.
   private @Nullable Choice last;
@@ -48,7 +49,8 @@ public final class CompactionPolicy {
     }
   }
 
-  public CompactionPolicy(int blockBytes) {
+  public CompactionPolicy(int blockBytes, int uncompactedFiles) {
+    this.uncompactedFiles = uncompactedFiles;
     this.blockBytes = blockBytes;
   }
 
@@ -66,7 +68,13 @@ public final class CompactionPolicy {
   public @Nullable CompactionPlan planBySize(List<SortedFile> files, Garbage garbage) {
     List<SortedFile> byAge = CompactionPlan.byAge(files);
     CompactionPlan wide = CompactionPlan.ofManySmall(byAge);
-    return wide != null ? wide : TimeWindows.plan(byAge, garbage.schema(), blockBytes);
+    return wide != null ? wide : byTiers(byAge, garbage);
+  }
+
+  private @Nullable CompactionPlan byTiers(List<SortedFile> byAge, Garbage garbage) {
+    return byAge.size() <= uncompactedFiles
+        ? null
+        : TimeWindows.plan(byAge, garbage.schema(), blockBytes);
   }
 
   private synchronized Choice choice(List<SortedFile> files, Garbage garbage) {
@@ -107,11 +115,7 @@ public final class CompactionPolicy {
     CompactionPlan wide = CompactionPlan.ofManySmall(byAge);
     CompactionPlan plan = wide != null ? wide : forGarbage;
     return new Choice(
-        files,
-        garbage,
-        goodFor,
-        forGarbage,
-        plan != null ? plan : TimeWindows.plan(byAge, garbage.schema(), blockBytes));
+        files, garbage, goodFor, forGarbage, plan != null ? plan : byTiers(byAge, garbage));
   }
 
   /** The oldest files, up to the one with which the most is gained, if anything is. */

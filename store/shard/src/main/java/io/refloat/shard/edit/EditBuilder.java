@@ -216,6 +216,8 @@ public final class EditBuilder {
                 ? -1
                 : schema.unit().convert(newest.timestamp(), change.stamping().unit()));
       }
+      case Mutation.ReadPickedTime _ ->
+          counters.add(schema.unit().convert(timestampOfPuts, change.stamping().unit()));
       case Mutation.ReadValue read -> readValue(read);
       case Mutation.DeleteColumn(Column column) -> draft.delete(tombstone(column));
       case Mutation.DeleteFamily(String name) -> draft.delete(tombstone(name, null));

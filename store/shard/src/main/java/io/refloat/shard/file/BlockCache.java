@@ -2,9 +2,6 @@ package io.refloat.shard.file;
 
 import io.refloat.environment.Environment;
 import io.refloat.storage.StoragePath;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -13,13 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Uncompressed blocks of sorted files, indexes and filters included. One serves a whole server. */
 public final class BlockCache {
-  /** So often a prefetched block counts as read, or a full cache would turn it away. */
-  private static final int READS_OF_A_HOT_BLOCK = 3;
 
-  /**
-   * {@code storedBytes} is only remembered, for {@link #hottest}, and is 0 where it is not known.
-   */
-  private record Key(StoragePath file, long offset, int storedBytes) {
+  private record Key(StoragePath file, long offset) {
     @Override
     public boolean equals(Object other) {
       return other instanceof Key key && offset == key.offset && file.equals(key.file);
@@ -33,7 +25,6 @@ public final class BlockCache {
 
   private final CacheStore<Key> blocks;
   private final Map<Key, Load> loading = new ConcurrentHashMap<>();
-  private volatile boolean wasRead;
 
   public BlockCache(long capacityBytes) {
     blocks = new TinyLfuStore<>(capacityBytes);
@@ -58,52 +49,13 @@ public final class BlockCache {
     }
   }
 
-  /** Whether anything has been looked for since the last call. */
-  public boolean takeWasRead() {
-    boolean result = wasRead;
-    wasRead = false;
-    return result;
-  }
-
-  /** Up to so many of the blocks that are the least likely to be evicted. */
-  public HotBlocks hottest(int count) {
-    var byFile = new HashMap<StoragePath, List<BlockHandle>>();
-    for (Key key : blocks.hottest(count)) {
-      if (key.storedBytes > 0) {
-        byFile
-            .computeIfAbsent(key.file, _ -> new ArrayList<>())
-            .add(new BlockHandle(key.offset, key.storedBytes));
-      }
-    }
-    return new HotBlocks(byFile);
-  }
-
-  /** Unlike a block, the end of a file is cached before it has been checked. */
-  public void forgetEndOf(StoragePath file) {
-    blocks.remove(new Key(file, CachedFileTail.CACHED_AS, 0));
-  }
-
-  void markHot(StoragePath file, long offset) {
-    for (int read = 0; read < READS_OF_A_HOT_BLOCK; read++) {
-      var _ = getIfPresent(file, offset);
-    }
-  }
-
   /**
    * A block, which {@code load} reads if it is not here, or null if {@code load} declines. Those
    * who miss it at the same time share one read: a shard that has just opened meets its clients'
    * whole backlog with nothing cached.
    */
   byte @Nullable [] get(StoragePath file, BlockHandle extent, Supplier<byte @Nullable []> load) {
-    return get(new Key(file, extent.offset(), extent.length()), load);
-  }
-
-  /** The same for bytes that are no block. */
-  byte @Nullable [] get(StoragePath file, long offset, Supplier<byte @Nullable []> load) {
-    return get(new Key(file, offset, 0), load);
-  }
-
-  private byte @Nullable [] get(Key key, Supplier<byte @Nullable []> load) {
+    var key = new Key(file, extent.offset());
     var ours = new Load(key);
     Load theirs = loading.putIfAbsent(key, ours);
     if (theirs != null) {
@@ -122,7 +74,7 @@ public final class BlockCache {
 
   /** Null if the block is being loaded already. Otherwise those who miss it now wait for this. */
   @Nullable Load tryBeginLoad(StoragePath file, long offset) {
-    var ours = new Load(new Key(file, offset, 0));
+    var ours = new Load(new Key(file, offset));
     return loading.putIfAbsent(ours.key, ours) == null ? ours : null;
   }
 
@@ -143,14 +95,12 @@ public final class BlockCache {
   }
 
   byte @Nullable [] getIfPresent(StoragePath file, long offset) {
-    if (!wasRead) {
-      wasRead = true;
-    }
-    return blocks.get(new Key(file, offset, 0));
+
+    return blocks.get(new Key(file, offset));
   }
 
   void put(StoragePath file, BlockHandle extent, byte[] block) {
-    blocks.put(new Key(file, extent.offset(), extent.length()), block);
+    blocks.put(new Key(file, extent.offset()), block);
   }
 
   // Looking and adding are apart so that storage is never read under one of the cache's locks.

@@ -105,7 +105,7 @@ final class BlockReader implements Function<BlockHandle, byte[]> {
     if (!bytes.isInMemory()) {
       scope.requireMayWait();
     }
-    ReadAhead ahead = source != null ? source : new ReadAhead(cells ? bytes.uncached() : bytes);
+    ReadAhead ahead = source != null ? source : new ReadAhead(bytes);
     ahead.expectUpTo(expectedEnd);
     chargeForSource(ahead.bytesHeldAfter(extent));
     // Others may wait for a load that goes through the cache, so it must not wait for memory.

@@ -1,6 +1,5 @@
 package io.refloat.shard.file;
 
-import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
 /** What a {@link BlockCache} keeps, and the choice of what to evict. Thread-safe. */
@@ -15,15 +14,10 @@ sealed interface CacheStore<K> permits TinyLfuStore, LruStore {
 
   void put(K key, byte[] block);
 
-  void remove(K key);
-
   long bytes();
 
   long capacity();
 
   /** Evicts on the calling thread. */
   void resize(long capacityBytes);
-
-  /** Up to so many of those that are the least likely to be evicted. */
-  Collection<K> hottest(int count);
 }

@@ -19,11 +19,6 @@ public interface FileBytes {
     return () -> read(offset, count);
   }
 
-  /** The same bytes, for blocks of cells: those are cached one by one, or not at all. */
-  default FileBytes uncached() {
-    return this;
-  }
-
   /** Whether a read never waits for storage. */
   default boolean isInMemory() {
     return false;

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Goes through the cells of a file that lie in its reference's range. */
 final class FileCursor implements CellCursor {
-  private static final byte[] EMPTY_BLOCK = new RowBlockBuilder().finish();
+  /** It is never moved. */
+  private static final BlockCursor NO_BLOCK = new RowBlockCursor(new RowBlockBuilder().finish());
 
   /**
    * Decoded columns are counted in steps of this, so that a get seldom touches the meter for them.
@@ -39,7 +40,7 @@ final class FileCursor implements CellCursor {
   /** From the root down, the entries that lead to {@link #cells}. */
   private final List<RowBlockCursor> path = new ArrayList<>(3);
 
-  private BlockCursor cells = new RowBlockCursor(EMPTY_BLOCK);
+  private BlockCursor cells = NO_BLOCK;
   private @Nullable BlockHandle block;
 
   FileCursor(
@@ -76,9 +77,11 @@ final class FileCursor implements CellCursor {
     StoredCell key = wanted;
     int level = 0;
     if (path.isEmpty()) {
-      StoredCell start = StoredCell.beforeRow(range.start());
-      key = wanted.compareTo(start) < 0 ? start : wanted;
-      path.add(new RowBlockCursor(indexes.apply(file.topIndex())));
+      key =
+          range.contains(wanted.array(), wanted.rowFrom(), wanted.rowTo())
+              ? wanted
+              : StoredCell.beforeRow(range.start());
+      path.add(new RowBlockCursor(indexes.apply(file.firstIndex())));
     } else {
       while (level < path.size() && path.get(level).current().compareTo(key) >= 0) {
         level++;
@@ -117,7 +120,7 @@ final class FileCursor implements CellCursor {
 
   private @Nullable StoredCell lastKeyBefore(StoredCell key) {
     StoredCell below = null;
-    var index = new RowBlockCursor(indexes.apply(file.topIndex()));
+    var index = new RowBlockCursor(indexes.apply(file.firstIndex()));
     for (int level = 0; level < IndexEntry.MOST_LEVELS; level++) {
       StoredCell passed = index.lastBefore(key);
       below = passed != null ? passed : below;

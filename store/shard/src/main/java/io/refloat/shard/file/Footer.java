@@ -4,8 +4,10 @@ import io.refloat.shard.cells.ByteReader;
 import io.refloat.shard.cells.ByteWriter;
 import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.model.CorruptDataException;
+import io.refloat.shard.model.FileRef;
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The fixed end of a file. Its last bytes are a checksum, the format and a mark, in every format.
@@ -51,6 +53,31 @@ record Footer(
     out.writeInt(format);
     out.writeLong(MARK);
     return out.toArray();
+  }
+
+  void writeWithoutMark(ByteWriter out) {
+    out.write(encode(), 0, BYTES - Long.BYTES);
+  }
+
+  static Footer readWithoutMark(ByteReader in) {
+    var whole = new ByteWriter(BYTES);
+    int from = in.skip(BYTES - Long.BYTES);
+    whole.write(in.array(), from, in.position());
+    whole.writeLong(MARK);
+    return decode(whole.reader());
+  }
+
+  static Footer atEndOf(long fileBytes, ReadAhead file) {
+    return decode(file.read(new BlockHandle(fileBytes - BYTES, BYTES)));
+  }
+
+  /** Null if the file is too old to have one. */
+  byte @Nullable [] readSummary(FileRef ref, ReadAhead file) {
+    if (!hasSummary()) {
+      return null;
+    }
+    int length = Math.clamp(ref.bytes() - BYTES - history.end(), -1, Integer.MAX_VALUE);
+    return BlockReader.load(ref.path(), new BlockHandle(history.end(), length), file);
   }
 
   /** Whether these {@link #BYTES} bytes end as a footer does. */

@@ -32,8 +32,8 @@ sealed interface IndexEntry {
       this(extent, filter, Footer.FORMAT);
     }
 
-    boolean mayHave(byte[] filterBlock, StoredCell row) {
-      return BloomFilter.mayContain(filterBlock, format, BloomFilter.hashOfRow(row));
+    boolean mayHave(byte[] filterBlock, long rowHash) {
+      return BloomFilter.mayContain(filterBlock, format, rowHash);
     }
   }
 

@@ -1,6 +1,5 @@
 package io.refloat.shard.file;
 
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -42,12 +41,6 @@ final class LruStore<K> implements CacheStore<K> {
   }
 
   @Override
-  public synchronized void remove(K key) {
-    Resident removed = oldestFirst.remove(key);
-    bytes -= removed == null ? 0 : removed.weight;
-  }
-
-  @Override
   public synchronized long bytes() {
     return bytes;
   }
@@ -61,11 +54,6 @@ final class LruStore<K> implements CacheStore<K> {
   public synchronized void resize(long capacityBytes) {
     capacity = capacityBytes;
     evict();
-  }
-
-  @Override
-  public synchronized Collection<K> hottest(int count) {
-    return oldestFirst.sequencedKeySet().reversed().stream().limit(count).toList();
   }
 
   private void evict() {

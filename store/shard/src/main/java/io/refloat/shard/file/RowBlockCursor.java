@@ -6,6 +6,7 @@ import io.refloat.shard.cells.CellType;
 import io.refloat.shard.cells.ChunkedValues;
 import io.refloat.shard.cells.StoredCell;
 import io.refloat.shard.model.CorruptDataException;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Goes forward through a block that {@link RowBlockBuilder} made. */
@@ -69,7 +70,7 @@ final class RowBlockCursor implements BlockCursor {
     while (low < high) {
       int middle = (low + high) >>> 1;
       int position = intAt(cellsEnd + middle * Integer.BYTES);
-      if (position <= start || readAt(position).compareTo(key) < 0) {
+      if (position <= start || isBefore(position, key)) {
         start = Math.max(start, position);
         low = middle + 1;
       } else {
@@ -77,6 +78,22 @@ final class RowBlockCursor implements BlockCursor {
       }
     }
     nextPosition = start;
+  }
+
+  /** Reads no more of that cell than its row, unless that is the key's. */
+  private boolean isBefore(int position, StoredCell key) {
+    var in = new ByteReader(block, position, cellsEnd);
+    if ((in.readByte() & RowBlockBuilder.NEW_ROW) != 0) {
+      int length = in.readVarInt();
+      int from = in.skip(length);
+      int order =
+          Arrays.compareUnsigned(
+              block, from, from + length, key.array(), key.rowFrom(), key.rowTo());
+      if (order != 0) {
+        return order < 0;
+      }
+    }
+    return readAt(position).compareTo(key) < 0;
   }
 
   @Override

@@ -11,7 +11,6 @@ import io.refloat.storage.FileReader;
 import io.refloat.storage.Locator;
 import io.refloat.storage.SharedStorage;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -30,18 +29,8 @@ public final class SortedFile {
   private final CellBounds bounds;
   private final long highestPutTimestamp;
 
-  /** Blocks that are kept here rather than in the cache. Filled only while the file is opened. */
-  private final List<Held> held = new ArrayList<>();
-
-  private static final class Held {
-    final long offset;
-    final byte[] block;
-
-    Held(long offset, byte[] block) {
-      this.offset = offset;
-      this.block = block;
-    }
-  }
+  /** Those of a run, from its opening on. Or else a small root, from its first use on. */
+  private volatile HeldIndexes held = HeldIndexes.NONE;
 
   /** A file, and the checkpoint that came with its tail. */
   public record Opened(SortedFile file, WriteHistorySnapshot checkpoint) {}
@@ -58,28 +47,25 @@ public final class SortedFile {
     highestPutTimestamp = decoded == null ? Long.MAX_VALUE : decoded.highestPutTimestamp();
   }
 
-  private static SortedFile open(FileRef ref, FileBytes reader, BlockCache cache, ReadAhead tail) {
-    long footerStart = ref.bytes() - Footer.BYTES;
-    Footer footer = Footer.decode(tail.read(new BlockHandle(footerStart, Footer.BYTES)));
-    if (!footer.hasSummary()) {
-      return new SortedFile(ref, reader, cache, footer, null);
-    }
-    long start = footer.history().end();
-    var extent = new BlockHandle(start, Math.clamp(footerStart - start, -1, Integer.MAX_VALUE));
-    return new SortedFile(ref, reader, cache, footer, BlockReader.load(ref.path(), extent, tail));
-  }
-
   /** Makes one read, of the end of the file. */
   public static SortedFile open(SharedStorage storage, BlockCache cache, FileRef ref) {
-    FileBytes reader =
-        new CachedFileTail(storage.openFile(ref.path(), ref.locator()), ref.path(), cache);
-    try {
-      if (reader.length() != ref.bytes() || reader.length() < Footer.BYTES) {
-        throw new CorruptDataException(
-            "it has " + reader.length() + " bytes, and was recorded with " + ref.bytes());
-      }
-      return open(ref, reader, cache, new ReadAhead(reader));
+    return open(storage, cache, ref, FileOutline.read(storage, ref));
+  }
 
+  /** Reads nothing. The outline must {@linkplain FileOutline#describes describe} the file. */
+  public static SortedFile open(
+      SharedStorage storage, BlockCache cache, FileRef ref, FileOutline outline) {
+    FileReader file = storage.openFile(ref.path(), outline.locate(ref).locator());
+    try {
+      FileOutline.requireLength(file, ref);
+      outline.putBlocksInto(cache);
+      var bytes = new FileBytes.Slice(file, 0, ref.bytes());
+      var opened = new SortedFile(ref, bytes, cache, outline.footer(), outline.summary());
+      byte[] root = outline.root();
+      if (root != null) {
+        var _ = opened.holdIfRoot(opened.topIndex(), root);
+      }
+      return opened;
     } catch (CorruptDataException e) {
       throw new CorruptDataException("sorted file " + ref.path(), e);
     }
@@ -90,7 +76,7 @@ public final class SortedFile {
       SortedFileWriter writer, FileReader file, BlockCache cache, FileRef ref) {
     return new SortedFile(
         ref,
-        new CachedFileTail(file, ref.path(), cache),
+        new FileBytes.Slice(file, 0, ref.bytes()),
         cache,
         writer.footer(),
         writer.summaryBlock());
@@ -105,10 +91,11 @@ public final class SortedFile {
       FileBytes reader, BlockCache cache, FileRef ref, ByteBuffer end) {
     long tailStart = ref.bytes() - end.remaining();
     var tail = new ReadAhead(reader, tailStart, end);
-    SortedFile file = open(ref, reader, cache, tail);
-    file.hold(file.topIndex(), tail);
-
-    var sections = new RowBlockCursor(file.held.getFirst().block);
+    Footer footer = Footer.atEndOf(ref.bytes(), tail);
+    var file = new SortedFile(ref, reader, cache, footer, footer.readSummary(ref, tail));
+    byte[] root = file.load(file.topIndex(), tail);
+    file.held = HeldIndexes.ofRoot(file.topIndex(), root);
+    var sections = new RowBlockCursor(root);
     for (StoredCell entry = sections.next(); entry != null; entry = sections.next()) {
       if (IndexEntry.of(entry) instanceof IndexEntry.Section section
           && section.extent().offset() >= tailStart) {
@@ -120,28 +107,35 @@ public final class SortedFile {
   }
 
   private void hold(BlockHandle extent, ReadAhead source) {
-    held.add(new Held(extent.offset(), load(extent, source)));
+    held = held.plus(extent, load(extent, source));
   }
 
   /** Leaves what it holds to the cache. Only before any other thread has seen the file. */
   public void holdNothing() {
-    held.clear();
+    held = HeldIndexes.NONE;
   }
 
   /** What the file keeps outside the cache. */
   public long heapBytes() {
-    long bytes = 0;
-    for (Held one : held) {
-      bytes += one.block.length;
-    }
-    return bytes;
+    return held.heapBytes();
   }
 
   /** Gives the file's {@linkplain FileReader#relocate present locator}, if it is a stored one. */
   public CompletableFuture<Locator> relocate() {
-    return reader instanceof CachedFileTail stored
+    return reader instanceof FileBytes.Slice stored
         ? stored.file().relocate()
         : CompletableFuture.completedFuture(ref.locator());
+  }
+
+  /** Where it lies, as far as is known here. Asks nobody. */
+  public Locator locator() {
+    return reader instanceof FileBytes.Slice stored ? stored.file().locator() : ref.locator();
+  }
+
+  /** For a later owner. Makes one read at most. */
+  public FileOutline outline(boolean withHistory) {
+    var blocks = new OutlineSource(ref.path(), reader, cache, footer, withHistory);
+    return FileOutline.of(ref.at(locator()), footer, summary, /* mostSections= */ 1, blocks);
   }
 
   public FileRef ref() {
@@ -202,7 +196,10 @@ public final class SortedFile {
   }
 
   public WriteHistorySnapshot readCheckpoint() {
-    return readCheckpoint(new ReadAhead(reader));
+    byte[] cached = cache.getIfPresent(ref.path(), footer.history().offset());
+    return cached != null
+        ? WriteHistorySnapshot.decode(footer, cached)
+        : readCheckpoint(new ReadAhead(reader));
   }
 
   private WriteHistorySnapshot readCheckpoint(ReadAhead source) {
@@ -211,7 +208,17 @@ public final class SortedFile {
 
   /** False if the file certainly has nothing for the row of {@code beforeRow}. */
   public boolean mayHave(StoredCell beforeRow, ReadScope scope) {
-    if (!covers(beforeRow)) {
+    return mayHave(beforeRow, hashOfRow(beforeRow), scope);
+  }
+
+  /** For a read that asks many files. */
+  public static long hashOfRow(StoredCell beforeRow) {
+    return BloomFilter.hashOfRow(beforeRow);
+  }
+
+  /** The same, with the row's {@linkplain #hashOfRow hash}. */
+  public boolean mayHave(StoredCell beforeRow, long rowHash, ReadScope scope) {
+    if (held.rulesOut(rowHash) || !covers(beforeRow)) {
       return false;
     }
     IndexEntry entry = descend(beforeRow, indexes(scope));
@@ -219,7 +226,7 @@ public final class SortedFile {
       return false;
     }
     byte[] filter = ifPresent(section.filter());
-    return section.mayHave(filter != null ? filter : fetchFilter(section, scope), beforeRow);
+    return section.mayHave(filter != null ? filter : fetchFilter(section, scope), rowHash);
   }
 
   /** The section's index comes in the same read, since it lies just before and is needed next. */
@@ -269,7 +276,7 @@ public final class SortedFile {
     }
     if (asksFilter) {
       byte[] filter = ifPresent(section.filter());
-      if (filter == null || !section.mayHave(filter, key)) {
+      if (filter == null || !section.mayHave(filter, hashOfRow(key))) {
         return filter == null;
       }
     }
@@ -296,7 +303,7 @@ public final class SortedFile {
             : BlockBatch.extentsAt(key, new RowBlockCursor(index), demand, isScan);
     return !extents.isEmpty()
         && extents.getLast().end() <= reader.length()
-        && batch.add(new BlockBatch.Read(ref.path(), reader.uncached(), cache, extents));
+        && batch.add(new BlockBatch.Read(ref.path(), reader, cache, extents));
   }
 
   private boolean covers(StoredCell key) {
@@ -334,17 +341,6 @@ public final class SortedFile {
         ref, new FileCursor(this, indexes, cells, new ValueChunks(chunks), scope));
   }
 
-  /** Brings blocks of any kind into the cache. */
-  void prefetch(List<BlockHandle> extents, ReadScope scope) {
-    var blocks = new BlockReader(ref.path(), reader, cache, scope, true);
-    for (BlockHandle extent : extents) {
-      if (ifPresent(extent) == null) {
-        var _ = blocks.apply(extent);
-        cache.markHot(ref.path(), extent.offset());
-      }
-    }
-  }
-
   byte[] uncachedBlock(BlockHandle extent, ReadScope scope) {
     return new BlockReader(ref.path(), reader, null, scope, false).apply(extent);
   }
@@ -353,26 +349,30 @@ public final class SortedFile {
     return footer.topIndex();
   }
 
+  BlockHandle firstIndex() {
+    return held.firstIndex(footer.topIndex());
+  }
+
   Function<BlockHandle, byte[]> indexes(ReadScope scope) {
     var stored = new BlockReader(ref.path(), reader, cache, scope, false);
     return extent -> {
-      byte[] block = ifHeld(extent);
-      return block != null ? block : stored.apply(extent);
+      byte[] block = held.at(extent);
+      return block != null ? block : holdIfRoot(extent, stored.apply(extent));
     };
   }
 
-  private byte @Nullable [] ifPresent(BlockHandle extent) {
-    byte[] block = ifHeld(extent);
-    return block != null ? block : cache.getIfPresent(ref.path(), extent.offset());
+  private byte[] holdIfRoot(BlockHandle extent, byte[] index) {
+    if (held.isEmpty()
+        && index.length <= HeldIndexes.LARGEST_UNCOUNTED_BYTES
+        && extent.equals(footer.topIndex())) {
+      held = HeldIndexes.ofRoot(extent, index);
+    }
+    return index;
   }
 
-  private byte @Nullable [] ifHeld(BlockHandle extent) {
-    for (Held one : held) {
-      if (one.offset == extent.offset()) {
-        return one.block;
-      }
-    }
-    return null;
+  private byte @Nullable [] ifPresent(BlockHandle extent) {
+    byte[] block = held.at(extent);
+    return block != null ? block : cache.getIfPresent(ref.path(), extent.offset());
   }
 
   private byte[] load(BlockHandle extent, ReadAhead source) {

@@ -3,7 +3,6 @@ package io.refloat.shard.file;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Policy;
-import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the blocks that are read most often, so that a scan does not push them out. */
@@ -30,11 +29,6 @@ final class TinyLfuStore<K> implements CacheStore<K> {
   }
 
   @Override
-  public void remove(K key) {
-    blocks.invalidate(key);
-  }
-
-  @Override
   public long bytes() {
     return eviction().weightedSize().orElseThrow();
   }
@@ -47,11 +41,6 @@ final class TinyLfuStore<K> implements CacheStore<K> {
   @Override
   public void resize(long capacityBytes) {
     eviction().setMaximum(capacityBytes);
-  }
-
-  @Override
-  public Collection<K> hottest(int count) {
-    return eviction().hottest(count).keySet();
   }
 
   private Policy.Eviction<K, byte[]> eviction() {

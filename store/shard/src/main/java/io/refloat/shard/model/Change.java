@@ -55,6 +55,7 @@ public record Change(
                 it instanceof Mutation.Increment
                     || it instanceof Mutation.PutNewest
                     || it instanceof Mutation.Append
+                    || it instanceof Mutation.ReadPickedTime
                     || (it instanceof Mutation.DeleteTimes delete && delete.times() == null)
                     || (it instanceof Mutation.Put put && put.timestampMicros().isEmpty()));
   }
@@ -123,7 +124,7 @@ public record Change(
       case Mutation.ReadTimestamp it -> Stream.of(it.column().family());
       case Mutation.DeleteColumn it -> Stream.of(it.column().family());
       case Mutation.DeleteFamily it -> Stream.of(it.family());
-      case Mutation.DeleteRow _ -> Stream.empty();
+      case Mutation.DeleteRow _, Mutation.ReadPickedTime _ -> Stream.empty();
       case Mutation.Append it -> Stream.of(it.column().family());
       case Mutation.ReadValue it -> Stream.of(it.column().family());
       case Mutation.DeleteNewest it -> Stream.of(it.column().family());

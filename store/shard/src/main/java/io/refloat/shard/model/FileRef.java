@@ -19,4 +19,8 @@ public record FileRef(
   public FileRef(StoragePath path, long bytes, KeyRange range) {
     this(path, bytes, range, Locator.NONE);
   }
+
+  public FileRef at(Locator other) {
+    return new FileRef(path, bytes, range, other, loadEpoch);
+  }
 }

@@ -59,6 +59,9 @@ public sealed interface Mutation {
   /** Changes nothing. Adds the newest version's timestamp, or -1, to the outcome's counters. */
   record ReadTimestamp(Column column) implements Mutation {}
 
+  /** Changes nothing. Adds the timestamp of the puts that have none to the outcome's counters. */
+  record ReadPickedTime() implements Mutation {}
+
   record DeleteColumn(Column column) implements Mutation {}
 
   record DeleteFamily(String family) implements Mutation {}

@@ -15,7 +15,6 @@ import io.refloat.shard.model.Selection;
 import io.refloat.shard.model.TimeRange;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
@@ -36,6 +35,10 @@ public final class ReadPlan {
   private static final int MAX_IN_EVERY_FAMILY = 16;
 
   private final NavigableMap<Integer, Part> parts = new TreeMap<>();
+
+  /** The same in order, for the question that each row asks. */
+  private final Part[] partsInOrder;
+
   private final Selection selection;
   private final Expiry expiry;
   private final TimeRange times;
@@ -66,6 +69,7 @@ public final class ReadPlan {
         throw new InvalidRequestException("too many of the selected columns name no family");
       }
     }
+    partsInOrder = parts.values().toArray(new Part[0]);
   }
 
   private void want(FamilySpec family, byte[] qualifier) {
@@ -107,8 +111,16 @@ public final class ReadPlan {
 
   /** The first wanted family whose id is at least {@code family}. */
   @Nullable Part partFrom(int family) {
-    Map.Entry<Integer, Part> entry = parts.ceilingEntry(family);
-    return entry == null ? null : entry.getValue();
+    int low = 0;
+    for (int high = partsInOrder.length; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (partsInOrder[middle].family().id() < family) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low < partsInOrder.length ? partsInOrder[low] : null;
   }
 
   boolean takesEveryColumnOf(Part part) {

@@ -152,8 +152,7 @@ final class RowReader {
     ReadPlan.Part part = plan.partFrom(resumeAt.family());
     while (part != null && !isDone()) {
       int family = part.family().id();
-      cursor.seek(row.beforeFamily(family));
-      StoredCell cell = inRow();
+      StoredCell cell = seekFamily(family);
       if (cell == null) {
         break;
       }
@@ -168,6 +167,19 @@ final class RowReader {
     scope.noteDeadCells(deadCells - cells.size());
     settle();
     return new ResultRow(row.copyRow(), cells, cut != null || gaveUp);
+  }
+
+  /** The cursor is usually there already, and then needs no key. Null if the row has no more. */
+  private @Nullable StoredCell seekFamily(int family) {
+    StoredCell cell = inRow();
+    if (cell != null && cell.family() >= family) {
+      return cell;
+    }
+    StoredCell current = cursor.current();
+    if (current != null && current.compareRows(row) <= 0) {
+      cursor.seek(row.beforeFamily(family));
+    }
+    return inRow();
   }
 
   /** Roughly what the row takes in a reply. */

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Tiering(int mostRuns) {
   /** A run this large is left alone, so that no merge takes long or needs much memory. */
-  private static final long LARGE_BYTES = 16 << 20;
+  static final long LARGE_BYTES = 16 << 20;
 
   /** Runs this small together cost less to write again than to open and read apart. */
   private static final long TINY_BYTES = 4 << 10;

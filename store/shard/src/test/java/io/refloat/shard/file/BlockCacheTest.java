@@ -24,7 +24,7 @@ class BlockCacheTest {
     var cache = new BlockCache(CAPACITY_BYTES, environment(repeatsFromSeed));
 
     for (int offset = 0; offset < 3 * CAPACITY_BLOCKS; offset++) {
-      cache.get(COLD, offset, () -> new byte[BLOCK_BYTES]);
+      cache.get(COLD, new BlockHandle(offset, 1), () -> new byte[BLOCK_BYTES]);
     }
 
     assertThat(present(cache, 3 * CAPACITY_BLOCKS)).isLessThanOrEqualTo(CAPACITY_BLOCKS);
@@ -44,7 +44,7 @@ class BlockCacheTest {
     for (int read = 0; read < 200_000; read++) {
       int offset = random.nextInt(120);
       misses.set(read, cache.getIfPresent(COLD, offset) == null);
-      cache.get(COLD, offset, () -> block);
+      cache.get(COLD, new BlockHandle(offset, 1), () -> block);
     }
     return misses;
   }

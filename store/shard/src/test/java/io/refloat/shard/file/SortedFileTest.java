@@ -11,6 +11,7 @@ import io.refloat.shard.cells.CellCursor;
 import io.refloat.shard.cells.CellType;
 import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.cells.StoredCell;
+import io.refloat.shard.model.CorruptDataException;
 import io.refloat.shard.model.FileRef;
 import io.refloat.shard.model.KeyRange;
 import io.refloat.storage.FileWriter;
@@ -82,6 +83,31 @@ class SortedFileTest {
       StoredCell key = StoredCell.beforeRow(new byte[] {(byte) row});
       assertThat(file.mayHave(key, scope)).isTrue();
       assertThat(requireNonNull(file.cursor(scope).seek(key)).copyValue()).containsExactly(row);
+    }
+  }
+
+  @Test
+  void anOutlineWithOneWrongBitHidesNoRow() {
+    long[] keys = random.longs(100, 0, Long.MAX_VALUE).sorted().toArray();
+    SortedFile file =
+        write(
+            FileLayout.small(BLOCK_BYTES),
+            Arrays.stream(keys).mapToObj(key -> cell(rowOf(key), new byte[1])));
+    byte[] list = FileOutline.encode(List.of(file.outline(true)).iterator());
+    assertThat(FileOutline.decode(ByteBuffer.wrap(list))).hasSize(1);
+
+    for (int bit = 0; bit < list.length * Byte.SIZE; bit++) {
+      byte[] damaged = list.clone();
+      damaged[bit / Byte.SIZE] ^= (byte) (1 << bit % Byte.SIZE);
+      try {
+        for (FileOutline outline : FileOutline.decode(ByteBuffer.wrap(damaged))) {
+          SortedFile opened =
+              SortedFile.open(storage, new BlockCache(1 << 20), file.ref(), outline);
+          assertThat(Arrays.stream(keys)).as("bit %d", bit).allMatch(key -> mayHave(opened, key));
+        }
+      } catch (CorruptDataException _) {
+        // An heir then reads the file itself.
+      }
     }
   }
 

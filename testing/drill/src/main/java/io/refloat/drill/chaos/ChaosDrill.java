@@ -1,9 +1,9 @@
 package io.refloat.drill.chaos;
 
-import io.refloat.client.ClientOptions;
 import io.refloat.client.RefloatClient;
 import io.refloat.drill.Drill;
 import io.refloat.drill.DrillRun;
+import io.refloat.drill.clients.DrillClients;
 import io.refloat.drill.load.LoadPlan;
 import io.refloat.drill.model.ModelLoad;
 import io.refloat.drill.model.ModelPlan;
@@ -100,7 +100,7 @@ public record ChaosDrill(
     try (var hardware = startOnShim(run, cluster, withBalancer(tuningFor(run.seed())));
         var detour = GatewayDetour.ownGateways(gateways, cluster.layout().coordinators());
         var stage = new Stage(run, cluster, loadFor(run.seed()), detour::of);
-        var client = RefloatClient.connect(stage.coordinators(), ClientOptions.DEFAULT);
+        var client = RefloatClient.connect(stage.coordinators(), DrillClients.OPTIONS);
         var model = modelLoad(run, client, stage.table());
         var lookout = new Lookout(cluster.layout());
         var catalog = new CatalogWatch(cluster.layout(), REPAIRED_WITHIN)) {

@@ -4,9 +4,11 @@ import io.refloat.client.OperationRequest;
 import io.refloat.drill.DrillRun;
 import io.refloat.drill.load.Load;
 import io.refloat.drill.sideload.FileTrial;
+import io.refloat.drill.sideload.GrantTrial;
 import io.refloat.drill.sideload.InterruptedScans;
 import io.refloat.drill.sideload.LargeConditions;
 import io.refloat.drill.sideload.LargeValues;
+import io.refloat.drill.sideload.LimitTrial;
 import io.refloat.drill.sideload.QueuedAlterations;
 import io.refloat.drill.sideload.ReusedTokens;
 import io.refloat.drill.sideload.SideLoad;
@@ -14,6 +16,7 @@ import io.refloat.drill.sideload.SnapshotTrial;
 import io.refloat.drill.sideload.VersionTrial;
 import io.refloat.drill.stage.Stage;
 import io.refloat.protocol.admin.ServerStatus;
+import io.refloat.protocol.security.ProcessCredentials;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,10 +31,13 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
- * Runs the chosen {@link Extra}s of one drill, and the {@link VersionTrial}s that every drill has.
+ * Runs the chosen {@link Extra}s of one drill, and the {@link VersionTrial}s and {@link
+ * LimitTrial}s that every drill has. With TLS it has {@link GrantTrial}s too.
  */
 final class Extras implements AutoCloseable {
   private static final String VERSIONS = "versions";
+  private static final String LIMITS = "limits";
+  private static final String GRANTS = "grants";
   private static final Duration FLOOD = Duration.ofSeconds(30);
   private static final Duration BETWEEN_PROBES = Duration.ofMillis(500);
 
@@ -49,6 +55,11 @@ final class Extras implements AutoCloseable {
   private final List<Turn> turns = new ArrayList<>();
   private final Map<Extra, Long> checked = new EnumMap<>(Extra.class);
   private final SideLoad versions;
+  private final SideLoad limits;
+
+  /** Grants need TLS. */
+  private final Optional<SideLoad> grants;
+
   private int turnsTaken;
 
   /** What is done between two storms. It returns how many answers or faults it has checked. */
@@ -67,6 +78,8 @@ final class Extras implements AutoCloseable {
     random = new SplittableRandom(Long.reverse(run.seed()));
     faults = new StagedFaults(run, stage, hardware, troubles, random.split());
     versions = newLoad(VERSIONS);
+    limits = newLoad(LIMITS);
+    grants = ProcessCredentials.folder().map(_ -> newLoad(GRANTS));
   }
 
   /** Starts those that run amid the storms. */
@@ -76,6 +89,8 @@ final class Extras implements AutoCloseable {
       throw new IllegalArgumentException("no extras can be staged: " + obstacle.get());
     }
     VersionTrial.start(versions);
+    LimitTrial.start(limits);
+    grants.ifPresent(GrantTrial::start);
     for (Extra extra : chosen.stream().sorted().toList()) {
       checked.put(extra, 0L);
       switch (extra) {
@@ -98,7 +113,7 @@ final class Extras implements AutoCloseable {
 
   private List<SideLoad> trials() {
     return Stream.concat(
-            Stream.of(versions),
+            Stream.concat(Stream.of(versions, limits), grants.stream()),
             Stream.of(Extra.SNAPSHOTS, Extra.FILES).filter(chosen::contains).map(this::lasting))
         .toList();
   }
@@ -136,6 +151,8 @@ final class Extras implements AutoCloseable {
     var byName = new LinkedHashMap<String, Long>();
     checked.forEach((extra, count) -> byName.put(extra.toString(), count));
     byName.put(VERSIONS, versions.checked());
+    byName.put(LIMITS, limits.checked());
+    grants.ifPresent(load -> byName.put(GRANTS, load.checked()));
     return byName;
   }
 
@@ -143,6 +160,8 @@ final class Extras implements AutoCloseable {
   public void close() {
     amidStorms.values().forEach(SideLoad::close);
     versions.close();
+    limits.close();
+    grants.ifPresent(SideLoad::close);
   }
 
   private SideLoad lasting(Extra extra) {

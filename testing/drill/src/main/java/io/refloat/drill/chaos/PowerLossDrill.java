@@ -117,7 +117,7 @@ public record PowerLossDrill(
     LocalCluster cluster = run.prepareCluster(shape);
     try (var hardware = ChaosDrill.startOnShim(run, cluster, tuning);
         var stage = new Stage(run, cluster, load.apply(run.seed()))) {
-      DataAtRest.build(run, stage, plan.dataMb(), rowBytes(run));
+      DataAtRest.build(run, stage, stage.liveServers(), plan.dataMb(), load.apply(run.seed()));
       stage.load().startTraffic();
       run.pass(plan.calm(), "warming up");
       Map<String, Double> calmCores = calmCores(run, stage);

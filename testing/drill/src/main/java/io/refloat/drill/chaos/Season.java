@@ -2,16 +2,17 @@ package io.refloat.drill.chaos;
 
 import static io.refloat.drill.stage.Units.seconds;
 
-import io.refloat.client.ClientOptions;
 import io.refloat.client.RefloatClient;
 import io.refloat.drill.Drill;
 import io.refloat.drill.DrillRun;
 import io.refloat.drill.chaos.ServerWatch.Work;
+import io.refloat.drill.clients.DrillClients;
 import io.refloat.drill.history.TableCall;
 import io.refloat.drill.load.FullDiskSpell;
 import io.refloat.drill.load.Load;
 import io.refloat.drill.load.LoadPlan;
 import io.refloat.drill.load.LoadReport;
+import io.refloat.drill.load.UsageProbe;
 import io.refloat.drill.model.ModelLoad;
 import io.refloat.drill.stage.Stage;
 import io.refloat.drill.storage.CatalogWatch;
@@ -110,6 +111,10 @@ final class Season {
       load.scanAll();
       restartEverything();
       model.readAll();
+      try (var client = RefloatClient.connect(layout.coordinators(), DrillClients.OPTIONS)) {
+        UsageProbe.fault(Environment.system(), client, stage.table())
+            .ifPresent(run.violations()::add);
+      }
     } catch (IllegalStateException | CompletionException e) {
       // The record may show more.
       run.violations().add("the cluster did not become whole", e);
@@ -135,7 +140,7 @@ final class Season {
         LoadPlan.of(run.seed(), FULL_DISK_SHARDS, FULL_DISK_WRITES_PER_SECOND)
             .withWritesPerRead(2)
             .withTable(stage.table() + "-full");
-    try (var client = RefloatClient.connect(layout.coordinators(), ClientOptions.DEFAULT)) {
+    try (var client = RefloatClient.connect(layout.coordinators(), DrillClients.OPTIONS)) {
       var disks = new FullCluster(layout, hardware, troubles, corrupt, dice);
       new FullDiskSpell(Environment.system(), client, disks)
           .run(plan)

@@ -11,11 +11,11 @@ import com.google.common.io.RecursiveDeleteOption;
 import io.refloat.backup.BackupLocation;
 import io.refloat.backup.BackupRepository;
 import io.refloat.client.Admin;
-import io.refloat.client.ClientOptions;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.Table;
 import io.refloat.drill.Drill;
 import io.refloat.drill.DrillRun;
+import io.refloat.drill.clients.DrillClients;
 import io.refloat.drill.stage.Stage;
 import io.refloat.localcluster.ClusterShape;
 import io.refloat.localcluster.LocalCluster;
@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
@@ -42,7 +43,7 @@ import java.util.stream.IntStream;
 public record DisasterDrill(Path scratch, int dataMb) implements Drill {
   private static final String TABLE = "precious";
   private static final String BACKUP = "before-the-disaster";
-  private static final ClusterShape SHAPE = new ClusterShape(3, 3, 3, 2, 3);
+  static final ClusterShape SHAPE = new ClusterShape(3, 3, 3, 2, 3);
   private static final int ROWS_PER_MB = 1 << 10;
   private static final int ROWS_PER_WRITE = 50;
 
@@ -52,7 +53,16 @@ public record DisasterDrill(Path scratch, int dataMb) implements Drill {
   /** The restore has the shipped pace. */
   public record Figures(long backupBytes, double backupS, double restoreS) {}
 
+  /** What a drill does with a folder of its own. */
+  interface InFolder {
+    Findings run(Path folder) throws Exception;
+  }
+
   public DisasterDrill {
+    requireSize(dataMb);
+  }
+
+  static void requireSize(int dataMb) {
     if (dataMb < 1 || dataMb > 1 << 20) {
       throw new IllegalArgumentException("the data must be from 1 to 1048576 MiB");
     }
@@ -60,19 +70,23 @@ public record DisasterDrill(Path scratch, int dataMb) implements Drill {
 
   @Override
   public Findings run(DrillRun run) throws Exception {
+    return withFolder(run, scratch, where -> runWith(run, where));
+  }
+
+  static Findings withFolder(DrillRun run, Path scratch, InFolder drill) throws Exception {
     if (!run.makesClusters()) {
       throw new IllegalStateException("this drill destroys its cluster, so it makes its own");
     }
     Path where = Files.createTempDirectory(Files.createDirectories(scratch), "refloat-backups-");
     try {
-      return runWith(run, where.toAbsolutePath());
+      return drill.run(where.toAbsolutePath());
     } finally {
       MoreFiles.deleteRecursively(where, RecursiveDeleteOption.ALLOW_INSECURE);
     }
   }
 
   private Findings runWith(DrillRun run, Path where) throws Exception {
-    var rows = new NumberedRows(dataMb * ROWS_PER_MB, (1 << 20) / ROWS_PER_MB);
+    NumberedRows rows = rowsOf(dataMb);
     Taken taken = backUpAndDestroy(run, rows, where);
     long bytes = verify(run, where);
     try (RefloatClient client = connect(run.startCluster(SHAPE, Tuning.DEFAULTS))) {
@@ -160,24 +174,32 @@ public record DisasterDrill(Path scratch, int dataMb) implements Drill {
     }
   }
 
-  /** The first rows are far busier than the rest. */
+  static NumberedRows rowsOf(int dataMb) {
+    return new NumberedRows(dataMb * ROWS_PER_MB, (1 << 20) / ROWS_PER_MB);
+  }
+
   private static void keepChanging(
       DrillRun run, NumberedRows rows, Table table, AtomicBoolean stop) {
     var random = new SplittableRandom(run.seed());
     while (!stop.get()) {
-      rows.change(
-          table,
-          random.doubles(ROWS_PER_WRITE).mapToInt(it -> (int) (Math.pow(it, 4) * rows.count())));
+      changeSome(rows, table, random);
     }
   }
 
-  private static void changeAll(NumberedRows rows, Table table) {
+  /** The first rows are far busier than the rest. */
+  static void changeSome(NumberedRows rows, Table table, RandomGenerator random) {
+    rows.change(
+        table,
+        random.doubles(ROWS_PER_WRITE).mapToInt(it -> (int) (Math.pow(it, 4) * rows.count())));
+  }
+
+  static void changeAll(NumberedRows rows, Table table) {
     for (int from = 0; from < rows.count(); from += ROWS_PER_MB) {
       rows.change(table, IntStream.range(from, from + ROWS_PER_MB));
     }
   }
 
-  private static void check(DrillRun run, String stage, List<String> faults) {
+  static void check(DrillRun run, String stage, List<String> faults) {
     run.step("checked the table as " + stage);
     if (!faults.isEmpty()) {
       run.violations()
@@ -185,8 +207,8 @@ public record DisasterDrill(Path scratch, int dataMb) implements Drill {
     }
   }
 
-  private static RefloatClient connect(LocalCluster cluster) {
-    return RefloatClient.connect(cluster.layout().coordinators(), ClientOptions.DEFAULT);
+  static RefloatClient connect(LocalCluster cluster) {
+    return RefloatClient.connect(cluster.layout().coordinators(), DrillClients.OPTIONS);
   }
 
   private static double secondsSince(long startNanos) {

@@ -1,14 +1,12 @@
 package io.refloat.drill.fleet;
 
 import static io.refloat.drill.stage.Units.ratio;
-import static io.refloat.drill.stage.Units.seconds;
 
 import com.google.common.io.Closer;
 import io.refloat.client.Admin;
-import io.refloat.client.ClientOptions;
 import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
-import io.refloat.client.RefloatClient;
+import io.refloat.client.ShardInfo;
 import io.refloat.drill.Drill;
 import io.refloat.drill.DrillRun;
 import io.refloat.drill.WaitTimes;
@@ -18,162 +16,181 @@ import io.refloat.drill.stage.Stage;
 import io.refloat.drill.standin.Churn;
 import io.refloat.drill.standin.StandIn;
 import io.refloat.drill.standin.StandIns;
+import io.refloat.drill.standin.TableFiles;
 import io.refloat.environment.Environment;
-import io.refloat.fileservice.client.FileService;
-import io.refloat.localcluster.CoordinatorView;
-import io.refloat.localcluster.LocalCluster;
 import io.refloat.localcluster.Node;
-import io.refloat.localcluster.Role;
-import io.refloat.protocol.Address;
-import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.admin.ClusterStatus;
-import io.refloat.storage.SharedStorage;
 import io.refloat.storage.StoragePath;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Comparator;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.DoubleUnaryOperator;
 
 /** One run of the {@link FleetDrill}, from top to bottom. */
 final class FleetRun implements AutoCloseable {
-  /** Of 64 MB each, which makes Tidewell's 375 MB a shard. */
-  private static final int FILES_PER_SHARD = 6;
+  /** So that the undo comes back from its manifests, and not from memory. */
+  private static final Duration UNTIL_STORED = Duration.ofSeconds(20);
 
-  private static final int OPERATORS = 200;
-
-  private static final Duration LOOK_FOR_SNAPSHOTS_EVERY = Duration.ofMillis(250);
-  private static final Duration LONGEST_WAIT_FOR_SNAPSHOTS = Duration.ofMinutes(3);
-  private static final Duration REST = Duration.ofSeconds(5);
-  private static final Duration ASK_TIMEOUT = Duration.ofSeconds(10);
-
+  private static final Duration LOOK_EVERY = Duration.ofMillis(250);
   private static final Duration BALANCED_WITHIN = Duration.ofMinutes(5);
 
   /** The brief's limit. */
   private static final Duration LONGEST_OFFLINE = Duration.ofSeconds(60);
 
   private final Closer closer = Closer.create();
-  private final GrpcNetwork network = new GrpcNetwork();
   private final DrillRun run;
   private final FleetPlan plan;
-  private final LocalCluster cluster;
-  private final SharedStorage storage;
+  private final FleetCluster cluster;
   private final Admin admin;
   private final StandIns servers;
   private final Churn churn;
   private final PhaseCosts phases;
+  private final CatalogTrials catalog;
+  private final FollowerProcess followers;
+  private final Map<String, CatalogTrials.Spell> spells = new LinkedHashMap<>();
+  private final List<LostRack.Timeline> losses = new ArrayList<>();
 
+  /** The coordinator that is meant to be active, and its generation. */
+  private Node activeNode;
+
+  private Gauges active;
+  private long generation;
+
+  /** The first loss, beyond its timeline. The times are from the fault. */
   private record Loss(
-      int orphans,
-      Duration fenced,
-      Duration reassigned,
-      Duration known,
-      Duration heirsKnown,
-      Duration heirsKnownFromFault,
+      double allKnownS,
+      double heirsKnownS,
+      Optional<CatalogTrials.Repair> repair,
       Map<String, WaitTimes.Summary> console) {}
 
-  private record Operations(long perSecond, int snapshots, long snapshotBytes, double delayMs) {}
-
-  FleetRun(DrillRun run, FleetPlan plan, LocalCluster cluster) {
+  FleetRun(DrillRun run, FleetPlan plan, FleetCluster cluster) throws Exception {
     this.run = run;
     this.plan = plan;
     this.cluster = cluster;
-    List<Address> coordinators = cluster.layout().coordinators();
-    storage = FileService.connect(cluster.layout().catalog());
-    closer.register(storage::close);
-    RefloatClient client =
-        RefloatClient.connect(coordinators, ClientOptions.DEFAULT, network, Environment.system());
-    closer.register(client::close);
-    admin = client.admin();
-    servers = StandIns.apart(plan.servers(), coordinators);
-    closer.register(servers::close);
-    var queries = new Queries(coordinators);
+    admin = cluster.admin;
+    servers = cluster.servers;
+    var queries = new Queries(cluster.coordinatorAddresses());
     closer.register(queries::close);
     churn = new Churn(admin, servers, plan.tables().firstEntry().getValue(), 0, run.seed());
     phases = new PhaseCosts(run, queries);
+    catalog = new CatalogTrials(run, cluster);
+    followers = new FollowerProcess(cluster, plan.followers(), plan.tables().keySet());
+    closer.register(followers::close);
+    activeNode = cluster.activeCoordinator();
+    active = gaugesOf(activeNode);
+    generation = admin.status().getGeneration();
   }
 
   Drill.Findings run(List<String> jvmOptions) throws Exception {
-    List<Node> coordinators = activeFirst();
-    long generation = admin.status().getGeneration();
-    try (var active = new Gauges(cluster.process(coordinators.getFirst()).orElseThrow());
-        var standby = new Gauges(cluster.process(coordinators.getLast()).orElseThrow());
-        var followers = new FollowerProcess(cluster, plan.followers(), plan.tables().keySet())) {
-      long files = found(active, followers);
-      Loss loss = restAndLoseRack(coordinators.getFirst(), active, followers);
-
-      double balanced =
-          plan.onlyRackLoss() ? 0 : phases.phase("rebalance", active, this::awaitBalance).seconds();
-      // The checks below compare the map with the servers, and need both to stand still.
-      Automatic.switchOff(admin);
-      var operations = new Operations(0, 0, 0, 0);
-      if (plan.onlyRackLoss()) {
-        check("after the loss", followers, generation);
-      } else {
-        operations = operate(active);
-        check("after the operations", followers, generation);
-        takeOver(coordinators.getFirst(), standby);
-        check("after the takeover", followers, generation + 1);
-        restartServers(standby);
-        check("after all servers restarted", followers, generation + 1);
-      }
-      if (servers.evictions() > 0) {
-        run.violations().add(servers.evictions() + " healthy servers were evicted");
-      }
-      return new Drill.Findings(
-          churn.acknowledged(),
-          new FleetDrill.Figures(
-              plan.servers(),
-              false,
-              plan.shards(),
-              files,
-              ratio(files * StandIns.FILE_BYTES, 1_000_000_000_000L),
-              plan.followers(),
-              loss.orphans(),
-              seconds(loss.fenced()),
-              seconds(loss.reassigned()),
-              seconds(loss.known()),
-              seconds(loss.heirsKnown()),
-              seconds(loss.heirsKnownFromFault()),
-              balanced,
-              Automatic.leastShare(admin.status()),
-              operations.perSecond(),
-              operations.snapshots(),
-              operations.snapshotBytes() >> 20,
-              operations.delayMs(),
-              standby.liveHeapBytes() >> 20,
-              servers.evictions(),
-              loss.console(),
-              jvmOptions,
-              phases.costs()));
+    long files = found();
+    double longestSnapshot = takeSnapshots();
+    Loss loss = restAndLoseRacks();
+    double balanced =
+        plan.onlyRackLoss() ? 0 : phases.phase("rebalance", active, this::awaitBalance).seconds();
+    // The checks below compare the map with the servers, and need both to stand still.
+    Automatic.switchOff(admin);
+    servers.setFlushing(false);
+    if (plan.repair().isPositive()) {
+      spells.put("survey", catalog.survey());
+      spells.put("flush", catalog.during("flushing every shard", this::flushEveryShard));
     }
+    var operations = OperationsTrial.Result.NOT_RUN;
+    if (plan.onlyRackLoss()) {
+      check("after the loss");
+    } else {
+      operations =
+          new OperationsTrial(plan, churn, new LogSnapshots(cluster.storage)).run(phases, active);
+      check("after the operations");
+      takeOver();
+      check("after the takeover");
+      restartServers();
+      check("after all servers restarted");
+    }
+    if (plan.snapshots() > 0) {
+      deleteAndUndo();
+    }
+    if (plan.backups()) {
+      new BackupTrial(run, cluster, phases, active).perform();
+    }
+    if (servers.evictions() > 0) {
+      run.violations().add(servers.evictions() + " healthy servers were evicted");
+    }
+    return new Drill.Findings(
+        churn.acknowledged(),
+        figures(files, loss, balanced, longestSnapshot, operations, jvmOptions));
   }
 
   @Override
   public void close() throws IOException {
+    cluster.local.resume(cluster.coordinators); // or its gauges would wait for it
     closer.close();
   }
 
+  private FleetDrill.Figures figures(
+      long files,
+      Loss loss,
+      double balanced,
+      double longestSnapshot,
+      OperationsTrial.Result operations,
+      List<String> jvmOptions) {
+    LostRack.Timeline first = losses.getFirst();
+    DoubleUnaryOperator fromDetection = it -> Math.round(1e3 * (it - first.declaredS())) / 1e3;
+    return new FleetDrill.Figures(
+        plan.servers(),
+        false,
+        plan.shards(),
+        files,
+        ratio(files * StandIns.FILE_BYTES, 1_000_000_000_000L),
+        plan.followers(),
+        first.orphanedShards(),
+        first.lastCommandS(),
+        fromDetection.applyAsDouble(first.fencedS()),
+        fromDetection.applyAsDouble(first.lastCommandS()),
+        fromDetection.applyAsDouble(loss.allKnownS()),
+        fromDetection.applyAsDouble(loss.heirsKnownS()),
+        loss.heirsKnownS(),
+        balanced,
+        Automatic.leastShare(admin.status()),
+        plan.snapshots(),
+        longestSnapshot,
+        operations.perSecond(),
+        operations.snapshots(),
+        operations.snapshotBytes() >> 20,
+        operations.delayMs(),
+        active.liveHeapBytes() >> 20,
+        servers.evictions(),
+        losses,
+        loss.repair().orElse(null),
+        spells,
+        loss.console(),
+        jvmOptions,
+        phases.costs());
+  }
+
   /** Brings in the servers, the table, its files and its followers. Returns the number of files. */
-  private long found(Gauges coordinator, FollowerProcess followers) throws Exception {
+  private long found() throws Exception {
     phases.phase(
         "join",
-        coordinator,
+        active,
         () -> {
           servers.join();
-          awaitAllLive();
+          cluster.awaitServers();
         });
-    phases.phase("create", coordinator, this::createTables);
+    Automatic.switchOff(admin); // a shard that moved meanwhile would get its files twice, or never
+    phases.phase("create", active, this::createTables);
     var reports = new AtomicLong();
-    phases.phase("files", coordinator, () -> reports.set(servers.reportAll(FILES_PER_SHARD)));
-    phases.phase("follow", coordinator, followers::start);
-    return reports.get() * FILES_PER_SHARD;
+    phases.phase("files", active, () -> reports.set(addFiles(plan.filesPerShard())));
+    phases.phase("follow", active, followers::start);
+    Automatic.switchOn(admin);
+    servers.setFlushing(true);
+    return reports.get() * plan.filesPerShard();
   }
 
   private void createTables() {
@@ -185,46 +202,76 @@ final class FleetRun implements AutoCloseable {
                         name, List.of(Family.named("f")), OperationRequest.evenHexSplits(shards))));
   }
 
-  private Loss restAndLoseRack(Node active, Gauges coordinator, FollowerProcess followers)
-      throws Exception {
+  /** Gives each shard so many more, and returns how many shards reported them. */
+  private long addFiles(int each) {
+    cluster.files.setInBulk(true);
+    long reports = servers.reportAll(each);
+    cluster.files.setInBulk(false);
+    return reports;
+  }
+
+  private Loss restAndLoseRacks() throws Exception {
     HeldTable held = plan.queued() > 0 ? new HeldTable(admin, plan.queued()) : null;
+    var racks = new ArrayList<LostRack>();
+    for (String name : cluster.doomedRacks) {
+      racks.add(new LostRack(cluster, name));
+    }
     Loss loss;
     try (var viewers =
-        new ConsoleViewers(plan.viewers(), active.address(), servers.all().getFirst().name())) {
-      phases.phase("rest", coordinator, () -> Thread.sleep(REST));
-      loss = loseRack(coordinator, followers, viewers);
+        new ConsoleViewers(plan.viewers(), activeNode.address(), servers.all().getFirst().name())) {
+      rest();
+      loss = loseRacks(racks, viewers);
       if (viewers.failures() > 0) {
         run.violations().add("the console failed " + viewers.failures() + " requests");
       }
     }
+    if (plan.onlyRackLoss()) {
+      Automatic.switchOff(admin);
+    }
+    racks.forEach(LostRack::bringBack);
+    cluster.awaitServers();
+    cluster.awaitFileNodes(plan.fileNodes());
     if (held != null) {
       held.release();
     }
     return loss;
   }
 
-  private Loss loseRack(Gauges coordinator, FollowerProcess followers, ConsoleViewers viewers)
-      throws Exception {
-    try (var rack = new LostRack(servers, admin, storage)) {
-      requirePromise(phases.phase("rack_loss", coordinator, rack::lose));
-      long allKnown = followers.catchUp();
-      long heirsKnown = followers.whenAllKnewHeirsOf(rack.incarnations());
-      var loss =
-          new Loss(
-              rack.orphans(),
-              rack.fencing(),
-              rack.reassignment(),
-              rack.sinceDetection(allKnown),
-              rack.sinceDetection(heirsKnown),
-              rack.sinceFault(heirsKnown),
-              viewers.waits());
-      if (plan.onlyRackLoss()) {
-        Automatic.switchOff(admin);
+  /** Ends with the leaders where the loss needs them. */
+  private void rest() throws Exception {
+    String doomed = cluster.doomedRacks.getFirst();
+    do {
+      if (plan.withLeaders()) {
+        cluster.placeCatalogLeader(doomed);
       }
-      rack.restart();
-      awaitAllLive();
-      return loss;
+      PhaseCosts.Work rest = () -> phases.phase("rest", active, () -> Thread.sleep(plan.rest()));
+      spells.put("rest", catalog.during("resting", rest));
+    } while (plan.withLeaders() && !cluster.catalogLeader().rack().equals(doomed));
+    if (plan.withLeaders() && !cluster.activeCoordinator().rack().equals(doomed)) {
+      throw new IllegalStateException("a healthy coordinator was deposed before the loss");
     }
+  }
+
+  private Loss loseRacks(List<LostRack> racks, ConsoleViewers viewers) throws Exception {
+    LostRack first = racks.getFirst();
+    if (plan.withLeaders()) {
+      expectTakeover();
+    }
+    lose("rack_loss", first);
+    double allKnown = first.fromFault(followers.catchUp());
+    Map<String, WaitTimes.Summary> console = viewers.waits();
+    Optional<CatalogTrials.Repair> repair = Optional.empty();
+    if (plan.repair().isPositive()) {
+      repair = Optional.of(catalog.repair(first, plan.repair()));
+      lose("second_rack_loss", racks.getLast());
+    }
+    double heirsKnown = first.fromFault(followers.whenAllKnewHeirsOf(first.incarnations()));
+    return new Loss(allKnown, heirsKnown, repair, console);
+  }
+
+  private void lose(String phase, LostRack rack) throws Exception {
+    requirePromise(phases.phase(phase, active, () -> losses.add(rack.lose())));
+    run.step(losses.getLast().toString());
   }
 
   private void awaitBalance() throws InterruptedException {
@@ -234,69 +281,101 @@ final class FleetRun implements AutoCloseable {
         run.violations().add("the rack that returned did not get its share in time");
         return;
       }
-      Thread.sleep(LOOK_FOR_SNAPSHOTS_EVERY);
+      Thread.sleep(LOOK_EVERY);
     }
   }
 
-  private Operations operate(Gauges coordinator) throws Exception {
-    var snapshots = new Snapshots(storage);
-    long before = churn.acknowledged();
-    Cost cost = phases.phase("operations", coordinator, () -> churnThrough(snapshots));
-    return new Operations(
-        Math.round((churn.acknowledged() - before) / cost.seconds()),
-        snapshots.count(),
-        snapshots.bytesOfLatest(),
-        cost.longestQueryMs());
+  private void flushEveryShard() throws Exception {
+    phases.phase("flush", active, () -> admin.run(OperationRequest.flushTable(Churn.TABLE)));
   }
 
-  private void churnThrough(Snapshots snapshots) throws Exception {
-    var enough = new AtomicBoolean();
-    long start = System.nanoTime();
-    try (var thread = Executors.newSingleThreadExecutor()) {
-      Future<?> churning =
-          thread.submit(
-              () -> {
-                churn.runUntil(OPERATORS, enough::get);
-                return null;
-              });
-      try {
-        while (!churning.isDone() && !hasSeenEnough(snapshots, Environment.system().since(start))) {
-          Thread.sleep(LOOK_FOR_SNAPSHOTS_EVERY);
-        }
-      } finally {
-        enough.set(true);
+  /** Of the largest table, and every shard's files change between two. Returns the longest. */
+  private double takeSnapshots() throws Exception {
+    double longest = 0;
+    for (int i = 1; i <= plan.snapshots(); i++) {
+      var snapshot = OperationRequest.createSnapshot(Churn.TABLE, "day-" + i);
+      longest =
+          Math.max(longest, phases.phase("snapshot", active, () -> admin.run(snapshot)).seconds());
+      if (i < plan.snapshots()) {
+        var _ = addFiles(1);
       }
-      churning.get();
     }
+    return longest;
   }
 
-  private boolean hasSeenEnough(Snapshots snapshots, Duration spent) {
-    if (spent.compareTo(plan.churn().plus(LONGEST_WAIT_FOR_SNAPSHOTS)) > 0) {
-      throw new IllegalStateException("too few snapshots came in " + spent.toSeconds() + " s");
+  /** Frees what only the oldest snapshot keeps, and then drops the table and takes that back. */
+  private void deleteAndUndo() throws Exception {
+    StoragePath oldest = cluster.storage.list(StorageLayout.SNAPSHOT_MANIFESTS, "", 1).getFirst();
+    PhaseCosts.Work delete =
+        () -> {
+          admin.run(OperationRequest.deleteSnapshot("day-1"));
+          while (cluster.storage.list(oldest.name(), "", 1).contains(oldest)) {
+            Thread.sleep(LOOK_EVERY);
+          }
+        };
+    phases.phase("delete_snapshot", active, delete);
+    TableFiles dropped = servers.filesOf(admin.shards(Churn.TABLE));
+    long ofOthers = admin.status().getStoredBytes() - dropped.bytes();
+    phases.phase("drop", active, () -> admin.run(OperationRequest.dropTable(Churn.TABLE)));
+    Thread.sleep(UNTIL_STORED);
+    phases.phase("undrop", active, () -> admin.run(OperationRequest.undropTable(Churn.TABLE)));
+    requireWhole(dropped, ofOthers);
+  }
+
+  /** A close may compact, so the table is compared with what its shards left. */
+  private void requireWhole(TableFiles dropped, long bytesOfOthers) throws IOException {
+    Consumer<String> wrong =
+        what -> run.violations().add("the dropped table did not come back whole: " + what);
+    List<ShardInfo> map = admin.shards(Churn.TABLE);
+    if (map.size() != churn.shards() || dropped.shards() != churn.shards()) {
+      wrong.accept("it has %d shards, not %d".formatted(map.size(), churn.shards()));
     }
-    return snapshots.count() >= plan.snapshots() && spent.compareTo(plan.churn()) >= 0;
+    dropped.differenceFrom(servers.filesOf(map)).ifPresent(wrong);
+    long bytes = admin.status().getStoredBytes() - bytesOfOthers;
+    if (bytes != dropped.bytes()) {
+      wrong.accept("status counts %d bytes, not %d".formatted(bytes, dropped.bytes()));
+    }
+    catalog.check(wrong);
+  }
+
+  /** From now on the other coordinator is the one that is measured. */
+  private void expectTakeover() throws Exception {
+    var others = new ArrayList<>(cluster.coordinators);
+    others.remove(activeNode);
+    activeNode = others.getFirst();
+    active = gaugesOf(activeNode);
+    generation++;
+  }
+
+  private Gauges gaugesOf(Node coordinator) throws Exception {
+    var gauges = new Gauges(cluster.local.process(coordinator).orElseThrow());
+    closer.register(gauges::close);
+    return gauges;
   }
 
   /** Freezes the active coordinator until its successor has completed a split. */
-  private void takeOver(Node active, Gauges successor) throws Exception {
+  private void takeOver() throws Exception {
+    List<Node> frozen = List.of(activeNode);
+    expectTakeover();
     try {
       phases.phase(
           "takeover",
-          successor,
+          active,
           () -> {
-            cluster.pause(List.of(active));
+            cluster.local.pause(frozen);
             churn.probe();
           });
     } finally {
-      cluster.resume(List.of(active));
+      cluster.local.resume(frozen);
     }
   }
 
   /** All start afresh at one instant, so that every shard is an orphan. */
-  private void restartServers(Gauges coordinator) throws Exception {
+  private void restartServers() throws Exception {
     // A server that dies with shards must leave a log, and stand-ins write none.
     for (StandIn server : servers.all()) {
-      storage.fenceLog(new StoragePath(StorageLayout.serverLog(server.holdings().incarnation())));
+      cluster.storage.fenceLog(
+          new StoragePath(StorageLayout.serverLog(server.holdings().incarnation())));
     }
     PhaseCosts.Work restart =
         () -> {
@@ -304,7 +383,7 @@ final class FleetRun implements AutoCloseable {
           Stage.await("every shard has an heir", () -> servers.openShards() >= churn.shards());
           Stage.await("every shard is open", () -> admin.status().getOfflineShards() == 0);
         };
-    requirePromise(phases.phase("restart_all", coordinator, restart));
+    requirePromise(phases.phase("restart_all", active, restart));
   }
 
   private void requirePromise(Cost recovery) {
@@ -314,7 +393,7 @@ final class FleetRun implements AutoCloseable {
     }
   }
 
-  private void check(String when, FollowerProcess followers, long generation) throws IOException {
+  private void check(String when) throws IOException {
     run.step("checking the state " + when);
     Consumer<String> wrong = what -> run.violations().add(when + ", " + what);
     ClusterStatus status = admin.status();
@@ -327,23 +406,10 @@ final class FleetRun implements AutoCloseable {
     var map = plan.tables().keySet().stream().flatMap(it -> admin.shards(it).stream()).toList();
     int ofOthers = plan.shards() - plan.tables().firstEntry().getValue();
     servers.disagreementWith(map, churn.shards() + ofOthers).ifPresent(wrong);
+    catalog.check(wrong);
     long misled = followers.countMisled();
     if (misled > 0) {
       wrong.accept(misled + " followers had been sent a wrong or an older map");
     }
-  }
-
-  private void awaitAllLive() throws InterruptedException {
-    Stage.await("the stand-ins are live", () -> servers.liveIn(admin.status()) == plan.servers());
-  }
-
-  private List<Node> activeFirst() {
-    Address active =
-        CoordinatorView.ask(network, cluster.layout().coordinators(), ASK_TIMEOUT)
-            .active()
-            .orElseThrow();
-    return cluster.layout().withRole(Role.COORDINATOR).stream()
-        .sorted(Comparator.comparing(node -> !node.address().equals(active)))
-        .toList();
   }
 }

@@ -90,6 +90,7 @@ final class Followers implements AutoCloseable {
   void start(Duration limit) throws InterruptedException, TimeoutException {
     followers.forEach(Follower::ask);
     await(follower -> follower.version > 0, limit);
+    var _ = catchUp(limit); // so that the witness knows its cluster before a coordinator is lost
   }
 
   /**

@@ -1,105 +1,147 @@
 package io.refloat.drill.fleet;
 
-import io.refloat.client.Admin;
+import static io.refloat.drill.stage.Units.seconds;
+
 import io.refloat.drill.stage.Stage;
+import io.refloat.drill.standin.CallCounts.Tally;
 import io.refloat.drill.standin.Holdings;
 import io.refloat.drill.standin.StandIn;
-import io.refloat.drill.standin.StandIns;
 import io.refloat.environment.Environment;
-import io.refloat.protocol.StorageLayout;
+import io.refloat.localcluster.Node;
 import io.refloat.protocol.admin.Recovery;
-import io.refloat.storage.LogWriter;
-import io.refloat.storage.SharedStorage;
-import io.refloat.storage.StoragePath;
+import java.io.IOException;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
-/** One rack of stand-ins that falls silent. */
-final class LostRack implements AutoCloseable {
-  private static final int ENTRY_BYTES = 64 << 10;
-
-  private final StandIns servers;
-  private final Admin admin;
+/** One rack that falls silent: its stand-ins, its file nodes, and any real nodes that it has. */
+final class LostRack {
+  private final FleetCluster cluster;
+  private final String name;
   private final List<StandIn> rack;
-  private final List<LogWriter> logs = new ArrayList<>();
-  private int orphans;
+  private final List<Node> realNodes;
+  private final List<Long> incarnations;
   private long faultMicros;
 
-  /** Gives each of them a real log, short and open, so that there is something to fence. */
-  LostRack(StandIns servers, Admin admin, SharedStorage storage) {
-    this.servers = servers;
-    this.admin = admin;
-    // This one has no file node, whose answers would keep it from being found lost as a whole.
-    String name = servers.all().get(StandIns.RACKS - 1).rack();
-    rack = servers.all().stream().filter(server -> server.rack().equals(name)).toList();
-    for (StandIn server : rack) {
-      String path = StorageLayout.serverLog(server.holdings().incarnation());
-      logs.add(storage.createLog(new StoragePath(path)));
-      logs.getLast().append(new byte[ENTRY_BYTES]).join();
-    }
+  /**
+   * What the loss took. Times are from the fault, and counts run until every orphan was open.
+   *
+   * @param declaredS until the first of its servers was declared dead
+   * @param fencedS until the last fence was recorded
+   * @param lastCommandS until the last orphan's new server had been told to open it
+   * @param cpuS of each real node, and of all file nodes and all stand-ins
+   */
+  record Timeline(
+      String rack,
+      int orphanedShards,
+      double declaredS,
+      double fencedS,
+      double lastCommandS,
+      Map<String, Calls> callsToServers,
+      Map<String, Calls> callsToFileNodes,
+      Map<String, Double> cpuS) {}
+
+  /** Those of one method, the size of their requests, and when the first and the last arrived. */
+  record Calls(long calls, long bytes, double firstS, double lastS) {}
+
+  /** Gives each of its servers a real log, so that there is something to fence. */
+  LostRack(FleetCluster cluster, String name) throws IOException {
+    this.cluster = cluster;
+    this.name = name;
+    rack = cluster.servers.all().stream().filter(server -> server.rack().equals(name)).toList();
+    realNodes =
+        cluster.local.layout().inRack(name).stream()
+            .filter(node -> cluster.local.process(node).isPresent())
+            .toList();
+    incarnations = rack.stream().map(server -> server.holdings().incarnation()).toList();
+    cluster.fileNodes.writeLogs(name, incarnations);
   }
 
-  int orphans() {
-    return orphans;
-  }
-
-  /** Returns when every orphan is open elsewhere, and asks the coordinator nothing before then. */
-  void lose() throws InterruptedException {
-    faultMicros = Environment.system().wallMicros();
-    rack.forEach(StandIn::fallSilent);
-    // Until now the balancer could move shards to and from them.
-    orphans = rack.stream().mapToInt(server -> server.holdings().shardCount()).sum();
-    Stage.await("every orphan has an heir", () -> inherited() >= orphans);
-    Stage.await("every orphan is open", () -> admin.status().getOfflineShards() == 0);
-  }
-
-  /** From the first detection until the last fence was recorded. */
-  Duration fencing() {
-    return sinceDetection(recoveries().mapToLong(Recovery::getFencedMicros).max().orElseThrow());
-  }
-
-  /** From the first detection until the last command to open an orphan arrived. */
-  Duration reassignment() {
-    return sinceDetection(
-        servers.all().stream()
-            .mapToLong(server -> server.holdings().lastInheritedMicros())
-            .max()
-            .orElseThrow());
-  }
-
-  Duration sinceDetection(long wallMicros) {
-    long detected = recoveries().mapToLong(Recovery::getDetectedMicros).min().orElseThrow();
-    return Duration.of(wallMicros - detected, ChronoUnit.MICROS);
-  }
-
-  Duration sinceFault(long wallMicros) {
-    return Duration.of(wallMicros - faultMicros, ChronoUnit.MICROS);
+  String name() {
+    return name;
   }
 
   List<Long> incarnations() {
-    return rack.stream().map(server -> server.holdings().incarnation()).toList();
+    return incarnations;
   }
 
-  /** They join again, with nothing. */
-  void restart() {
+  /** Returns when every orphan is open elsewhere, and asks the coordinator nothing before then. */
+  Timeline lose() throws IOException, InterruptedException {
+    int inheritedBefore = inherited();
+    var _ = cluster.fileNodes.takeCalls();
+    Map<String, Duration> cpuBefore = cluster.cpuTimes();
+    var _ = cluster.servers.calls().take();
+    cluster.files.setAvoided(name, true);
+    faultMicros = Environment.system().wallMicros();
+    cluster.fileNodes.freeze(name);
+    cluster.local.beginPause(realNodes);
+    rack.forEach(StandIn::fallSilent);
+    Stage.await("every orphan has an heir", () -> inherited() - inheritedBefore >= orphans());
+    Stage.await("every orphan is open", () -> cluster.admin.status().getOfflineShards() == 0);
+
+    var cpu = new TreeMap<String, Double>();
+    cluster
+        .cpuTimes()
+        .forEach((who, now) -> cpu.put(who, seconds(now.minus(cpuBefore.getOrDefault(who, now)))));
+    Map<String, Calls> toServers = fromFault(cluster.servers.calls().take());
+    Map<String, Calls> toFileNodes = fromFault(cluster.fileNodes.takeCalls());
+    return new Timeline(
+        name,
+        orphans(),
+        fromFault(recoveries().mapToLong(Recovery::getDetectedMicros).min().orElseThrow()),
+        fromFault(recoveries().mapToLong(Recovery::getFencedMicros).max().orElseThrow()),
+        fromFault(holdings().mapToLong(Holdings::lastInheritedMicros).max().orElseThrow()),
+        toServers,
+        toFileNodes,
+        cpu);
+  }
+
+  /** In seconds. */
+  double fromFault(long wallMicros) {
+    return seconds(Duration.of(wallMicros - faultMicros, ChronoUnit.MICROS));
+  }
+
+  /** Its servers join again with nothing, and the rest go on where they were. */
+  void bringBack() {
+    cluster.fileNodes.thaw(name);
+    cluster.local.resume(realNodes);
+    cluster.files.setAvoided(name, false);
     rack.stream().map(StandIn::join).toList().forEach(CompletableFuture::join);
   }
 
-  @Override
-  public void close() {
-    logs.forEach(LogWriter::close);
+  private Map<String, Calls> fromFault(Map<String, Tally> tallies) {
+    var calls = new TreeMap<String, Calls>();
+    tallies.forEach(
+        (method, it) ->
+            calls.put(
+                method,
+                new Calls(
+                    it.calls(),
+                    it.bytes(),
+                    fromFault(it.firstMicros()),
+                    fromFault(it.lastMicros()))));
+    return calls;
   }
 
   private Stream<Recovery> recoveries() {
-    List<String> names = rack.stream().map(StandIn::name).toList();
-    return admin.status().getRecoveriesList().stream().filter(it -> names.contains(it.getServer()));
+    return cluster.admin.status().getRecoveriesList().stream()
+        .filter(it -> incarnations.contains(it.getIncarnation()));
+  }
+
+  /** A close that was flushing as the rack fell silent still ends, and leaves no orphan. */
+  private int orphans() {
+    return rack.stream().mapToInt(server -> server.holdings().shardCount()).sum();
   }
 
   private int inherited() {
-    return servers.all().stream().map(StandIn::holdings).mapToInt(Holdings::inherited).sum();
+    return holdings().mapToInt(Holdings::inherited).sum();
+  }
+
+  private Stream<Holdings> holdings() {
+    return cluster.servers.all().stream().map(StandIn::holdings);
   }
 }

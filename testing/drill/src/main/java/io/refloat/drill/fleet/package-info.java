@@ -1,5 +1,6 @@
 /**
- * Real coordinators under all the servers, shards and clients of a very large cluster, on one
- * machine. The servers are stand-ins, so what is measured is the coordinator's share of the work.
+ * Real coordinators and a real catalog under all the servers, shards, files and clients of a very
+ * large cluster, on one machine. The servers are stand-ins, so what is measured is the share of the
+ * work that comes before an heir's own.
  */
 package io.refloat.drill.fleet;

@@ -23,6 +23,10 @@ public enum Promise {
   WHOLE_BACKUP,
   /** A bulk load shows wholly or not at all, at one instant, in order with the writes around it. */
   WHOLE_BULK_LOAD,
+  /** A limit holds once every server has shown it, and what it refuses has no effect. */
+  LIMITS,
+  /** A caller is served what its grants allow and nothing else, once the servers have them. */
+  GRANTS,
   /** A valid request may time out or be pushed back, but is never called wrong. */
   VALID_REQUEST,
   /** No promise of the store's: the check could not decide, which is never a pass. */

@@ -3,10 +3,10 @@ package io.refloat.drill.hostile;
 import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
-import io.refloat.client.ClientOptions;
 import io.refloat.client.RefloatClient;
 import io.refloat.drill.Drill;
 import io.refloat.drill.DrillRun;
+import io.refloat.drill.clients.DrillClients;
 import io.refloat.drill.history.Workers;
 import io.refloat.drill.load.LoadPlan;
 import io.refloat.drill.stage.Stage;
@@ -62,7 +62,7 @@ public record HostileDrill(
     LoadPlan plan = LoadPlan.of(run.seed(), SHARDS, WRITES_PER_SECOND).withWritesPerRead(3);
     var random = new SplittableRandom(run.seed());
     try (var stage = new Stage(run, cluster, plan);
-        var client = RefloatClient.connect(stage.coordinators(), ClientOptions.DEFAULT)) {
+        var client = RefloatClient.connect(stage.coordinators(), DrillClients.OPTIONS)) {
       String table = "hostile-" + stage.table();
       ByteString largestValue = Victim.prepare(client, table);
       stage.load().startTraffic();

@@ -41,9 +41,6 @@ public final class LifetimeDrill implements Drill {
   /** So that a cluster which misses its target shows by how much. */
   private static final Duration BALANCE_PATIENCE = LifetimeTargets.BALANCED_WITHIN.multipliedBy(2);
 
-  /** Large rows make the fill quick, and what is at rest costs by its bytes. */
-  private static final int ROW_BYTES_AT_REST = 1_000;
-
   private static final long LINK_BYTES_PER_SECOND = 1_250_000_000;
 
   private final LifetimePlan plan;
@@ -117,7 +114,7 @@ public final class LifetimeDrill implements Drill {
     try (var sampler = new ClusterSampler(session, venue.catalog())) {
       run.pass(plan.warmUp().multipliedBy(2), "live traffic on the empty cluster");
       rounds.add(loseAndReturn(run, venue, sampler, venue.racks().getLast(), servers));
-      DataAtRest.build(run, session, dataMb, ROW_BYTES_AT_REST);
+      DataAtRest.build(run, session, session.liveServers(), dataMb, venue.load());
       bytesAtRest =
           team.fromFirst("the data", Long.class, () -> session.admin().status().getStoredBytes());
       long fromNanos = team.fromFirst("the end of the fill", Long.class, session.load()::now);

@@ -4,6 +4,7 @@ import com.google.common.base.Preconditions;
 import io.refloat.client.BatchException;
 import io.refloat.client.Cell;
 import io.refloat.client.RefloatException;
+import io.refloat.client.Row;
 import io.refloat.client.RowChange;
 import io.refloat.client.Table;
 import io.refloat.drill.history.Call;
@@ -26,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
 /**
@@ -75,7 +77,9 @@ final class BulkRows {
         "fill",
         Math.min(writers.threads(), batches),
         batches,
-        batch -> written.sendBatch(table, part, batch, writers, Refusals.END_THE_FILL));
+        turn ->
+            written.sendBatch(
+                table, part, writers.batchAt(turn, batches), writers, Refusals.END_THE_FILL));
     written.settle(team.gather("the end of a fill", Sent.class, List.of(written.sent())));
     return (long) written.fill.size() - written.failed.cardinality();
   }
@@ -131,8 +135,14 @@ final class BulkRows {
   CompletableFuture<Duration> timeGet(long row) {
     Walk walk = walkFrom(row);
     long invoked = ledger.now();
-    return table
-        .getAsync(RowFormat.key(row), RowFormat.EVERYTHING)
+    Supplier<CompletableFuture<CompletableFuture<Optional<Row>>>> get =
+        () -> {
+          var answer = table.getAsync(RowFormat.key(row), RowFormat.EVERYTHING);
+          return answer.handle((_, _) -> answer);
+        };
+    return new Insistence<>(environment, get, this::wasShed)
+        .ask()
+        .thenCompose(answer -> answer)
         .handle(
             (found, failure) -> {
               Duration took = Duration.ofNanos(ledger.now() - invoked);
@@ -145,6 +155,11 @@ final class BulkRows {
               }
               return took;
             });
+  }
+
+  private boolean wasShed(CompletableFuture<Optional<Row>> answer) {
+    return answer.isCompletedExceptionally()
+        && ledger.setbacks.isToComeAgain(answer.exceptionNow(), false);
   }
 
   /** Called just before a scan from {@code firstRow} is sent. */
@@ -180,7 +195,8 @@ final class BulkRows {
       long from = (long) batch * batchRows;
       int[] numbers =
           LongStream.range(from, Math.min(from + batchRows, part.size()))
-              .mapToInt(writers.inKeyOrder() ? part::numberAt : part::numberAtTurn)
+              .mapToInt(
+                  writers.order() == Writers.Order.SCATTERED ? part::numberAtTurn : part::numberAt)
               .toArray();
       List<RowChange> changes =
           Arrays.stream(numbers)

@@ -7,12 +7,13 @@ import io.refloat.drill.history.RowRange;
 import io.refloat.drill.history.Violation;
 import io.refloat.drill.history.Window;
 import io.refloat.environment.Environment;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 
 /**
  * Measures blackout as docs/internals/design.md defines it. A shard is back once it has returned a
@@ -21,15 +22,22 @@ import java.util.stream.Stream;
  * and again, by one thread at a time.
  */
 public final class Canaries {
-  private static final Duration BETWEEN_TRIES = Duration.ofMillis(200);
-  private static final Duration ROOM_WITHIN = Duration.ofSeconds(60);
 
   private final Environment environment;
   private final Requests requests;
   private final Ledger ledger;
   private final List<Canary> canaries;
 
-  private final class Canary {
+  /** When a range had answered each of the three, on the load's clock. */
+  public record Answers(
+      RowRange rows, long fromNanos, long getNanos, long scanNanos, long writeNanos) {
+    public Outage outage() {
+      return new Outage(
+          rows, new Window(fromNanos, Math.max(getNanos, Math.max(scanNanos, writeNanos))));
+    }
+  }
+
+  private static final class Canary {
     final RowRange range;
     final long rowToRead;
     private final long rowToSwap;
@@ -43,9 +51,9 @@ public final class Canaries {
     }
 
     /** Replaces what the last one wrote, and so waits for that one if it is still under way. */
-    CompletableFuture<Call> swap(long due) {
+    CompletableFuture<Call> swap(Requests through, long due) {
       CompletableFuture<Call> swap =
-          swapped.thenCompose(value -> requests.checkAndPut(rowToSwap, value, due));
+          swapped.thenCompose(value -> through.checkAndPut(rowToSwap, value, due));
       swapped =
           swap.thenApply(
               call -> call.outcome() == Call.Outcome.OK ? call.value() : call.argument());
@@ -80,8 +88,7 @@ public final class Canaries {
 
   private CompletableFuture<Call> plant(RowRange range, RandomGenerator random) {
     long row = RowKind.SWAPPED.rowAt(KeySpread.within(range, random));
-    return requests
-        .checkAndPut(row, Call.ABSENT, ledger.now())
+    return untilTaken(it -> it.checkAndPut(row, Call.ABSENT, ledger.now()))
         .thenApply(
             call -> {
               if (call.outcome() != Call.Outcome.OK) {
@@ -96,6 +103,11 @@ public final class Canaries {
    * time from now until it was back, or until the client gave up, which is a violation.
    */
   public List<CompletableFuture<Outage>> probe() {
+    return probeInDetail().stream().map(it -> it.thenApply(Answers::outage)).toList();
+  }
+
+  /** The same, with the time of each answer. */
+  public List<CompletableFuture<Answers>> probeInDetail() {
     long from = ledger.now();
     return canaries.stream().map(canary -> probe(canary, from)).toList();
   }
@@ -105,33 +117,26 @@ public final class Canaries {
     return probe().stream().map(CompletableFuture::join).toList();
   }
 
-  private CompletableFuture<Outage> probe(Canary canary, long from) {
+  private CompletableFuture<Answers> probe(Canary canary, long from) {
     long row = canary.rowToRead;
-    return Stream.of(
-            requests.get(row, from),
-            requests.shortScan(new RowRange(row, canary.range.last()), from),
-            swapOnceThereIsRoom(canary, from))
-        .map(request -> request.thenApply(this::returnOf))
-        .reduce((one, other) -> one.thenCombine(other, Math::max))
-        .orElseThrow()
-        .thenApply(back -> new Outage(canary.range, new Window(from, back)));
+    CompletableFuture<Long> get = untilTaken(it -> it.get(row, from)).thenApply(this::returnOf);
+    CompletableFuture<Long> scan =
+        untilTaken(it -> it.shortScan(new RowRange(row, canary.range.last()), from))
+            .thenApply(this::returnOf);
+    CompletableFuture<Long> write =
+        untilTaken(it -> canary.swap(it, from)).thenApply(this::returnOf);
+    return CompletableFuture.allOf(get, scan, write)
+        .thenApply(_ -> new Answers(canary.range, from, get.join(), scan.join(), write.join()));
   }
 
-  /** A client waits for a shard that is offline, but not for a server to learn of room. */
-  private CompletableFuture<Call> swapOnceThereIsRoom(Canary canary, long from) {
-    return canary
-        .swap(from)
-        .thenCompose(
-            call -> {
-              if (call.outcome() != Call.Outcome.REFUSED
-                  || !ledger.setbacks.disksMayBeFull()
-                  || ledger.now() - from > ROOM_WITHIN.toNanos()) {
-                return CompletableFuture.completedFuture(call);
-              }
-              var rested = new CompletableFuture<Canary>();
-              environment.after(BETWEEN_TRIES, () -> rested.complete(canary));
-              return rested.thenCompose(again -> swapOnceThereIsRoom(again, from));
-            });
+  private CompletableFuture<Call> untilTaken(Function<Requests, CompletableFuture<Call>> request) {
+    var lastFailure = new AtomicReference<Throwable>();
+    Requests telling = requests.tellingFailuresTo(lastFailure::set);
+    Predicate<Call> mayComeAgain =
+        call ->
+            call.outcome() == Call.Outcome.REFUSED
+                && ledger.setbacks.isToComeAgain(lastFailure.get(), call.kind().writes());
+    return new Insistence<>(environment, () -> request.apply(telling), mayComeAgain).ask();
   }
 
   private long returnOf(Call call) {

@@ -77,7 +77,7 @@ public final class Culprit {
   /** Each fill has a stretch of its own, so that keys go on rising from one to the next. */
   private void backfill(RowRange last) throws InterruptedException {
     List<RowRange> stretches = last.cut(Fill.MAX_FILLS);
-    var writers = new Writers(THREADS, BATCH_ROWS, true);
+    var writers = new Writers(THREADS, BATCH_ROWS, Writers.Order.BY_KEY);
     for (int next = 0; !crew.isStopping(); next++) {
       var shares = new Shares(List.of(stretches.get(next)), List.of(1.0));
       bulk.pour(table, shares, ROWS_OF_A_FILL, BACKFILL_ROW_BYTES, writers, crew::isStopping, done);

@@ -24,6 +24,7 @@ final class Ledger {
   final RowFormat format;
   final ViolationLog violations = new ViolationLog();
   final Setbacks setbacks = new Setbacks();
+  final RefusalCauses refusals = new RefusalCauses();
   final LongAdder acknowledgedWrites = new LongAdder();
   final LongAdder acknowledgedBytes = new LongAdder();
   final LongAdder refusedWithHint = new LongAdder();
@@ -106,9 +107,11 @@ final class Ledger {
           reportIfInexcusable(told);
         }
         refusedWithHint.add(told.retryAfter().isPresent() ? 1 : 0);
-        return told.effect() == RefloatException.Effect.NONE
-            ? Call.Outcome.REFUSED
-            : Call.Outcome.UNKNOWN;
+        if (told.effect() != RefloatException.Effect.NONE) {
+          return Call.Outcome.UNKNOWN;
+        }
+        refusals.add(told);
+        return Call.Outcome.REFUSED;
       }
     }
     noteBug(failure);

@@ -27,6 +27,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -224,6 +225,11 @@ public final class Load implements AutoCloseable {
   /** Of the whole team, whose members ask together. */
   public ExpiryCounts expiryCounts() throws InterruptedException {
     return expiring.countsOf(team);
+  }
+
+  /** How many of this member's requests were refused, by the words of the refusal. */
+  public Map<String, Integer> refusalsByCause() {
+    return ledger.refusals.counts();
   }
 
   /** Begins to note the longest wait of each of this member's clients. */

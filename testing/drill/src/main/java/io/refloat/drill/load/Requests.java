@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -28,17 +29,36 @@ final class Requests {
   static final int SHORT_SCAN_ROWS = 10;
 
   private final List<Table> tables;
-  private final AtomicInteger turn = new AtomicInteger();
+  private final AtomicInteger turn;
   private final RowFormat format;
   private final Ledger ledger;
   private final BulkRows bulk;
-  private final List<ClientWaits> watches = new CopyOnWriteArrayList<>();
+  private final List<ClientWaits> watches;
+  private final Consumer<Throwable> onFailure;
 
   Requests(List<Table> tables, Ledger ledger, BulkRows bulk) {
     this.tables = tables;
     this.format = ledger.format;
     this.ledger = ledger;
     this.bulk = bulk;
+    turn = new AtomicInteger();
+    watches = new CopyOnWriteArrayList<>();
+    onFailure = _ -> {};
+  }
+
+  private Requests(Requests same, Consumer<Throwable> onFailure) {
+    tables = same.tables;
+    format = same.format;
+    ledger = same.ledger;
+    bulk = same.bulk;
+    turn = same.turn;
+    watches = same.watches;
+    this.onFailure = onFailure;
+  }
+
+  /** The same requests. Why one failed, which its record does not say, is told before it ends. */
+  Requests tellingFailuresTo(Consumer<Throwable> listener) {
+    return new Requests(this, listener);
   }
 
   CompletableFuture<Call> put(long row, Shape shape, long due) {
@@ -148,6 +168,9 @@ final class Requests {
         (result, failure) -> {
           Call call = describe.apply(result, failure);
           watches.forEach(waits -> waits.add(client, call));
+          if (failure != null) {
+            onFailure.accept(failure);
+          }
           return call;
         });
   }

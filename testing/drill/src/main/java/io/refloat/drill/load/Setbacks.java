@@ -1,7 +1,10 @@
 package io.refloat.drill.load;
 
+import com.google.common.base.Throwables;
 import io.refloat.client.RefloatException;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The failures of valid requests that a drill's faults and load explain. Thread-safe. */
 public final class Setbacks {
@@ -21,6 +24,25 @@ public final class Setbacks {
     return disksMayBeFull.getAsBoolean();
   }
 
+  /**
+   * Whether this is one of the two refusals that a client does not wait out by itself: for
+   * overload, or of a write while the drill has filled the disks.
+   */
+  boolean isToComeAgain(@Nullable Throwable failure, boolean isOfWrite) {
+    return failure != null
+        && Throwables.getCausalChain(failure).stream()
+            .flatMap(
+                it -> it instanceof RefloatException told ? Stream.of(told.code()) : Stream.empty())
+            .findFirst()
+            .filter(
+                code ->
+                    code == RefloatException.Code.OVERLOADED
+                        || (code == RefloatException.Code.STORAGE_FULL
+                            && isOfWrite
+                            && disksMayBeFull()))
+            .isPresent();
+  }
+
   /** Whether the failure is explained, so that trying again makes sense. */
   public boolean isPassing(RefloatException failure) {
     return switch (failure.code()) {
@@ -34,6 +56,7 @@ public final class Setbacks {
           ROLLED_BACK,
           TABLE_DISABLED,
           READ_ONLY,
+          PAUSED,
           INTERNAL ->
           false;
     };

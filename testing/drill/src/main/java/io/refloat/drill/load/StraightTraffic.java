@@ -19,10 +19,12 @@ import io.refloat.protocol.data.DataGrpc;
 import io.refloat.protocol.data.Get;
 import io.refloat.protocol.data.Got;
 import io.refloat.protocol.data.Mutation;
+import io.refloat.protocol.data.Origin;
 import io.refloat.protocol.data.Put;
 import io.refloat.protocol.data.ReadRequest;
 import io.refloat.protocol.data.Selection;
 import io.refloat.protocol.data.WriteRequest;
+import io.refloat.protocol.security.Proxies;
 import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
@@ -37,6 +39,8 @@ import java.util.function.Supplier;
  * real client too, so that whatever a deposed server remembers of them is stale.
  */
 public final class StraightTraffic {
+  private static final Origin FOR_ITSELF =
+      Origin.newBuilder().setOnBehalfOf(Proxies.ITSELF).build();
   private static final Duration GAP = Duration.ofMillis(25);
   private static final Duration LOOK_GAP = Duration.ofMillis(200);
 
@@ -160,7 +164,12 @@ public final class StraightTraffic {
             .setNumber(turn)
             .setStamp(environment.wallMicros() / 1_000)
             .addMutations(Mutation.newBuilder().setPut(put));
-    var request = WriteRequest.newBuilder().setClientId(clientId).addChanges(change).build();
+    var request =
+        WriteRequest.newBuilder()
+            .setOrigin(FOR_ITSELF)
+            .setClientId(clientId)
+            .addChanges(change)
+            .build();
     long invoked = ledger.now();
     ledger
         .record(
@@ -182,7 +191,9 @@ public final class StraightTraffic {
             .setSelection(Selection.newBuilder().setMaxVersions(RowFormat.VERSIONS));
     long invoked = ledger.now();
     ledger.record(
-        call(DataGrpc.getReadMethod(), ReadRequest.newBuilder().addGets(get).build()),
+        call(
+            DataGrpc.getReadMethod(),
+            ReadRequest.newBuilder().setOrigin(FOR_ITSELF).addGets(get).build()),
         (reply, _) -> {
           Outcome outcome = count(reply != null && !reply.getResults(0).hasRefusal());
           List<Cell> cells = reply == null ? List.of() : cellsOf(reply.getResults(0));

@@ -57,7 +57,7 @@ final class ModelLedger {
   /** Whether faults, load or full disks can explain the failure. */
   boolean isPassing(RefloatException failure) {
     return switch (failure.code()) {
-      case INVALID, NOT_FOUND, ALREADY_EXISTS, ROW_TOO_LARGE, INTERNAL -> false;
+      case INVALID, NOT_FOUND, ALREADY_EXISTS, ROW_TOO_LARGE, PAUSED, INTERNAL -> false;
       case STORAGE_FULL -> disksMayBeFull.getAsBoolean();
       default -> true;
     };

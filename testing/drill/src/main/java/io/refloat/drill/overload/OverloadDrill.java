@@ -22,20 +22,25 @@ import io.refloat.drill.stage.Shape;
 import io.refloat.environment.Environment;
 import io.refloat.localcluster.LocalCluster;
 import io.refloat.localcluster.Tuning;
+import io.refloat.protocol.Address;
 import io.refloat.protocol.admin.ServerStatus;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * Finds a cluster's capacity, and then offers one table three times that, in an open loop that
+ * Finds a cluster's capacity, and then offers one table several times that, in an open loop that
  * heeds no refusal. A quiet table, on the same servers, has light traffic from a process of its own
  * throughout. Every answer of both is checked.
  *
+ * @param times the capacity that are offered
+ * @param clients that share the busy table's load
  * @param length of the overload
  * @param step how long each rate is tried in the search for the capacity
  * @param timeout of the busy table's client
@@ -43,19 +48,22 @@ import java.util.stream.IntStream;
  */
 public record OverloadDrill(
     Shape shape,
+    int times,
+    int clients,
     Duration length,
     Duration step,
     Duration timeout,
     OptionalInt capacity,
     NodeOptions options)
     implements Drill {
-  static final int TIMES_CAPACITY = 3;
-
   private static final int USUAL_STEPS = 3;
   private static final Duration AFTERWARDS = Duration.ofSeconds(20);
   private static final int NORMAL_SECONDS = 3;
 
   public OverloadDrill {
+    if (times < 2) {
+      throw new IllegalArgumentException("an overload is at least twice the capacity");
+    }
     if (length.toSeconds() < 1 || step.toSeconds() < 1) {
       throw new IllegalArgumentException("the overload and a step take at least a second each");
     }
@@ -83,11 +91,17 @@ public record OverloadDrill(
     LocalCluster cluster =
         run.startCluster(run.shapeOr(shape::cluster), options.after(Tuning.DEFAULTS));
     Path history = run.newHistoryFile(cluster.logs());
-    LoadPlan plan = shape.load(run.seed()).withNewTableName().withHistoryFile(history);
+    LoadPlan plan =
+        shape.load(run.seed()).withClients(clients).withNewTableName().withHistoryFile(history);
     var impatient = ClientOptions.DEFAULT.withTimeout(timeout);
     ProcessorSplit split = ProcessorSplit.between(cluster);
-    try (var client = RefloatClient.connect(cluster.layout().coordinators(), impatient);
-        Load busy = Load.create(Environment.system(), client, plan);
+    List<Address> coordinators = cluster.layout().coordinators();
+    List<RefloatClient> all =
+        Stream.generate(() -> RefloatClient.connect(coordinators, impatient))
+            .limit(clients)
+            .toList();
+    RefloatClient client = all.getFirst();
+    try (Load busy = Load.create(Environment.system(), all, plan);
         var quiet = QuietTable.start(cluster, ~run.seed(), shape.servers())) {
       Set<Long> servers = liveServers(client);
       Phases phases = overload(run, busy, plan.writesPerSecond());
@@ -103,9 +117,10 @@ public record OverloadDrill(
       Brownout brownout = phases.brownout(ofBusy.history(), ofQuiet.history(), quietAhead);
       var figures =
           figures(plan, phases, flooded, other, brownout, servers.size(), split.ofCluster());
-      figures.misses().forEach(run.violations()::add);
+      figures.misses(times).forEach(run.violations()::add);
       return new Findings(ofBusy.acknowledgedWrites() + ofQuiet.writes(), figures);
     } finally {
+      all.forEach(RefloatClient::close);
       split.end();
     }
   }
@@ -175,7 +190,7 @@ public record OverloadDrill(
     busy.offer(rate / 2, step);
     Window usual = phase(run, busy, rate / 2, step.multipliedBy(USUAL_STEPS), "half of it");
     long hintedBefore = busy.refusedWithHint();
-    Window overloaded = phase(run, busy, TIMES_CAPACITY * rate, length, "three times as much");
+    Window overloaded = phase(run, busy, times * rate, length, times + " times as much");
     long hinted = busy.refusedWithHint() - hintedBefore;
     phase(run, busy, rate / 2, AFTERWARDS, "half of it again");
     busy.stop();

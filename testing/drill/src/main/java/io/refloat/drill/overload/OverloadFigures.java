@@ -38,13 +38,15 @@ public record OverloadFigures(
     int clusterProcessors,
     List<String> options) {
   /** A load that fell further behind than this has not put the cluster to the test. */
-  private static final double LEAST_OFFERED = 0.95 * OverloadDrill.TIMES_CAPACITY;
+  private static final double LEAST_OFFERED = 0.95;
 
   /** The targets that were missed. */
-  List<String> misses() {
+  List<String> misses(int timesTheCapacity) {
     var misses = new ArrayList<String>();
     note(
-        misses, offeredRatio < LEAST_OFFERED, "the load could not keep up, and offered too little");
+        misses,
+        offeredRatio < LEAST_OFFERED * timesTheCapacity,
+        "the load could not keep up, and offered too little");
     note(misses, goodputRatio < 0.8, "goodput was under 80% of the capacity");
     note(misses, refusedEarlyRatio < 0.95, "over 5% of the excess was not refused early");
     note(misses, otherTableP99Ratio > 3, "the quiet table's p99 was over three times its usual");

@@ -1,7 +1,7 @@
 package io.refloat.drill.overload;
 
-import io.refloat.client.ClientOptions;
 import io.refloat.client.RefloatClient;
+import io.refloat.drill.clients.DrillClients;
 import io.refloat.drill.history.History;
 import io.refloat.drill.load.Load;
 import io.refloat.drill.load.LoadPlan;
@@ -65,7 +65,7 @@ public final class QuietTable implements AutoCloseable {
             .withWritesPerRead(WRITES_PER_READ)
             .withNewTableName()
             .withHistoryFile(folder.resolve(HISTORY));
-    try (var client = RefloatClient.connect(coordinators, ClientOptions.DEFAULT);
+    try (var client = RefloatClient.connect(coordinators, DrillClients.OPTIONS);
         Load load =
             Load.create(Environment.system(), client, plan.withTable("quiet-" + plan.table()))) {
       load.startTraffic();

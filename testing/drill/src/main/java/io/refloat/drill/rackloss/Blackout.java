@@ -3,6 +3,7 @@ package io.refloat.drill.rackloss;
 import io.refloat.drill.Violations;
 import io.refloat.drill.history.RowRange;
 import io.refloat.drill.history.Window;
+import io.refloat.drill.load.Canaries.Answers;
 import io.refloat.drill.rackloss.Fall.Orphan;
 import io.refloat.drill.rackloss.Fall.Victim;
 import io.refloat.drill.rackloss.Recoveries.Times;
@@ -15,6 +16,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /** What the whole team saw of one loss. */
 final class Blackout {
@@ -52,6 +54,10 @@ final class Blackout {
   /** In the order in which they came back. */
   List<Orphan> orphans() {
     return orphans;
+  }
+
+  Stream<Answers> answers() {
+    return orphans.stream().map(Orphan::answers);
   }
 
   List<Fall> falls() {

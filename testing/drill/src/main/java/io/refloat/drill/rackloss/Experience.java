@@ -3,6 +3,7 @@ package io.refloat.drill.rackloss;
 import io.refloat.drill.history.Brownout;
 import io.refloat.drill.history.Call;
 import io.refloat.drill.history.Latencies;
+import io.refloat.drill.history.RangeIndex;
 import io.refloat.drill.history.RowRange;
 import io.refloat.drill.history.Window;
 import io.refloat.drill.load.LoadReport;
@@ -19,9 +20,12 @@ import java.util.function.Predicate;
  * @param before the requests answered in the last {@link #SAMPLE} before the fault
  * @param after the same, before the rack was brought back
  * @param sinceReturn the requests that were due from then on, until the next loss was prepared
+ * @param ofOrphans the requests to them that were due or waiting during the blackout
  * @param untilAllAnswered from the fault until every request due in the blackout was answered
  * @param longestWaits of each client, in nanoseconds, from the fault until the return
  * @param brownout from the fault until the return
+ * @param refusedBefore requests that were due before the fault and had no effect, probes included
+ * @param refused the same from the fault until the return
  * @param seconds as {@link Aftermath} takes them
  */
 record Experience(
@@ -30,9 +34,12 @@ record Experience(
     Latencies writesBefore,
     Latencies after,
     Latencies sinceReturn,
+    Latencies ofOrphans,
     Duration untilAllAnswered,
     List<Long> longestWaits,
     Brownout brownout,
+    long refusedBefore,
+    long refused,
     List<Latencies> seconds) {
   static final Duration SAMPLE = Duration.ofSeconds(2);
 
@@ -42,6 +49,7 @@ record Experience(
     long returnNanos = back.from();
     Window window = blackout.window();
     List<RowRange> orphans = blackout.orphans().stream().map(Fall.Orphan::rows).toList();
+    var index = new RangeIndex(orphans);
     Predicate<Call> before = returnedJustBefore(window.from());
     List<Latencies> sums =
         team.sum(
@@ -51,16 +59,21 @@ record Experience(
                 own.latencies(before),
                 own.latencies(before.and(call -> call.kind().writes())),
                 own.latencies(returnedJustBefore(returnNanos)),
-                own.latencies(call -> call.due() >= returnNanos && call.due() <= back.to())));
+                own.latencies(call -> call.due() >= returnNanos && call.due() <= back.to()),
+                own.latencies(
+                    call -> call.isRouted() && window.overlaps(call) && index.touches(call))));
     return new Experience(
         sums.get(0),
         sums.get(1),
         sums.get(2),
         sums.get(3),
         sums.get(4),
+        sums.get(5),
         blackout.sinceFault(team.max("the last answer", lastAnswer(own, window))),
         team.gather("the clients' waits", Long.class, strike.waits().longestNanos()),
         brownoutOf(team, own, new Window(window.from(), returnNanos)),
+        team.sum("the refusals before", refused(own, Long.MIN_VALUE, window.from())),
+        team.sum("the refusals", refused(own, window.from(), returnNanos)),
         team.sum("each second", Aftermath.secondsOf(own.history(), window, returnNanos)));
   }
 
@@ -70,6 +83,12 @@ record Experience(
     return team.gather("the brownout", Brownout.class, ofMember).stream()
         .reduce(Brownout::plus)
         .orElseThrow();
+  }
+
+  private static long refused(LoadReport own, long from, long to) {
+    return own.latencies(
+            call -> call.outcome() == Call.Outcome.REFUSED && call.due() >= from && call.due() < to)
+        .count();
   }
 
   private static long lastAnswer(LoadReport own, Window blackout) {

@@ -1,6 +1,7 @@
 package io.refloat.drill.rackloss;
 
 import io.refloat.drill.history.RowRange;
+import io.refloat.drill.load.Canaries.Answers;
 import io.refloat.protocol.control.InspectReply;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +32,15 @@ record Fall(Victim victim, long faultNanos, long probedNanos, List<Orphan> orpha
    *
    * @param firstReadNanos what a read of a row from the log took, sent when the shard was back
    */
-  record Orphan(RowRange rows, long backNanos, @Nullable Long firstReadNanos) {}
+  record Orphan(Answers answers, @Nullable Long firstReadNanos) {
+    RowRange rows() {
+      return answers.rows();
+    }
+
+    long backNanos() {
+      return answers.outage().window().to();
+    }
+  }
 
   long lastBackNanos() {
     return orphans.stream().mapToLong(Orphan::backNanos).max().orElse(faultNanos);

@@ -1,5 +1,6 @@
 package io.refloat.drill.rackloss;
 
+import io.refloat.drill.load.Canaries.Answers;
 import io.refloat.drill.rackloss.CoordinatorWatch.Reign;
 import io.refloat.drill.rackloss.Recoveries.Times;
 import io.refloat.drill.rackloss.Recoveries.Work;
@@ -10,8 +11,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** A point of a recovery, and how long after the fault the first and the last of its kind came. */
-public record Milestone(String event, double firstS, double lastS) {
+/**
+ * A point of a recovery, and how long after the fault the first, half, 90% and the last of its kind
+ * had come. The events that begin with {@code heir_} come once for each heir.
+ */
+public record Milestone(
+    String event, int count, double firstS, double halfS, double p90S, double lastS) {
   /** In the order of the work. What did not happen, such as a takeover, is left out. */
   static List<Milestone> timeline(Strike.Result strike, Experience load) {
     Blackout blackout = strike.blackout();
@@ -19,12 +24,19 @@ public record Milestone(String event, double firstS, double lastS) {
     events.put("probe_sent", blackout.falls().stream().map(Fall::probedNanos));
     events.put("catalog_leader_elected", strike.electionNanos().stream());
     events.put("coordinator_active", blackout.reigns().stream().map(Reign::fromNanos));
+    events.put("heir_has_draft", blackout.survivorsWork().stream().map(Work::draftedNanos));
+    events.put("heir_has_sealed_log", blackout.survivorsWork().stream().map(Work::sealedNanos));
     events.put("server_declared_dead", blackout.recoveries().stream().map(Times::detectedNanos));
     events.put("log_fenced", blackout.recoveries().stream().map(Times::fencedNanos));
     events.put("heir_has_command", blackout.survivorsWork().stream().map(Work::toldNanos));
     events.put("heir_has_read_logs", blackout.survivorsWork().stream().map(Work::tailsReadNanos));
     events.put("heir_has_opened", blackout.survivorsWork().stream().map(Work::openedNanos));
     events.put("opens_recorded", blackout.recoveries().stream().map(Times::openedNanos));
+    events.put("heir_has_been_asked", blackout.survivorsWork().stream().map(Work::askedNanos));
+    events.put("get_answered", blackout.answers().map(Answers::getNanos));
+    events.put("write_answered", blackout.answers().map(Answers::writeNanos));
+    events.put("scan_answered", blackout.answers().map(Answers::scanNanos));
+    events.put("heir_has_answered", blackout.survivorsWork().stream().map(Work::answeredNanos));
     events.put("shard_back", blackout.orphans().stream().map(Fall.Orphan::backNanos));
     events.put(
         "backlog_answered", Stream.of(blackout.faultNanos() + load.untilAllAnswered().toNanos()));
@@ -36,9 +48,18 @@ public record Milestone(String event, double firstS, double lastS) {
           if (!times.isEmpty()) {
             timeline.add(
                 new Milestone(
-                    event, Units.seconds(times.getFirst()), Units.seconds(times.getLast())));
+                    event,
+                    times.size(),
+                    Units.seconds(times.getFirst()),
+                    until(50, times),
+                    until(90, times),
+                    until(100, times)));
           }
         });
     return timeline;
+  }
+
+  private static double until(int percent, List<Duration> ascending) {
+    return Units.seconds(ascending.get(Math.ceilDiv(ascending.size() * percent, 100) - 1));
   }
 }

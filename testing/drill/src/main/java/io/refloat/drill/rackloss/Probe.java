@@ -1,8 +1,8 @@
 package io.refloat.drill.rackloss;
 
-import io.refloat.drill.history.Outage;
 import io.refloat.drill.history.RowRange;
 import io.refloat.drill.load.Canaries;
+import io.refloat.drill.load.Canaries.Answers;
 import io.refloat.drill.load.Load;
 import io.refloat.drill.rackloss.Fall.Orphan;
 import io.refloat.protocol.admin.ServerStatus;
@@ -44,21 +44,20 @@ final class Probe {
   }
 
   CompletableFuture<List<Orphan>> send() {
-    List<CompletableFuture<Outage>> outages = canaries.probe();
+    List<CompletableFuture<Answers>> answers = canaries.probeInDetail();
     List<CompletableFuture<Orphan>> orphans =
         IntStream.range(0, shards())
-            .mapToObj(index -> outages.get(index).thenCompose(outage -> readFirst(index, outage)))
+            .mapToObj(index -> answers.get(index).thenCompose(it -> readFirst(index, it)))
             .toList();
     sent = orphans;
     return CompletableFuture.allOf(orphans.toArray(CompletableFuture[]::new))
         .thenApply(_ -> orphans.stream().map(CompletableFuture::join).toList());
   }
 
-  private CompletableFuture<Orphan> readFirst(int index, Outage outage) {
-    long back = outage.window().to();
+  private CompletableFuture<Orphan> readFirst(int index, Answers answers) {
     return reads
         .get(index)
-        .map(read -> read.get().thenApply(took -> new Orphan(outage.rows(), back, took.toNanos())))
-        .orElseGet(() -> CompletableFuture.completedFuture(new Orphan(outage.rows(), back, null)));
+        .map(read -> read.get().thenApply(took -> new Orphan(answers, took.toNanos())))
+        .orElseGet(() -> CompletableFuture.completedFuture(new Orphan(answers, null)));
   }
 }

@@ -1,5 +1,6 @@
 package io.refloat.drill.rackloss;
 
+import io.refloat.client.OperationRequest;
 import io.refloat.drill.Drill;
 import io.refloat.drill.DrillRun;
 import io.refloat.drill.Violations;
@@ -84,7 +85,9 @@ public final class RackLossDrill implements Drill {
     }
     LocalCluster cluster = run.prepareCluster(run.shapeOr(plan.shape()::cluster));
     List<Node> lost = LocalSite.chooseLost(cluster.layout(), plan.loss());
-    Tuning tuning = plan.options().after(Backlog.tuning(plan, lost));
+    Tuning tuning =
+        plan.options()
+            .after(DataAtRest.keepingItsFiles(Backlog.tuning(plan, lost), plan.data().mb()));
     try (Hardware hardware = start(run, cluster, tuning)) {
       audience.accept(new Event.ClusterUp(cluster.layout().coordinators()));
       try (var stage = new Stage(run, cluster, rated.load())) {
@@ -138,13 +141,14 @@ public final class RackLossDrill implements Drill {
     List<ServerStatus> doomed = servers.stream().filter(site::isDoomed).toList();
     List<Holding> holdings = session.holdingsOf(doomed);
     long cacheMb = team.fromFirst("the caches", Long.class, () -> largestCacheMb(site, servers));
+    List<ServerStatus> withData = plan.data().onlyOnLost() ? doomed : servers;
     var losses = new ArrayList<LossRecord>();
     losses.add(
         lose(
             run,
             site,
             servers,
-            () -> DataAtRest.build(run, session, plan.dataMb(), rated.load().bulkRowBytes())));
+            () -> DataAtRest.build(run, session, withData, plan.data().mb(), rated.load())));
     while (losses.size() < plan.loss().times()) {
       losses.add(lose(run, site, doomed, () -> giveBack(run, session, holdings)));
     }
@@ -162,7 +166,12 @@ public final class RackLossDrill implements Drill {
       figures.add(loss.figures(session, setup, own, probesOfSurvivors));
     }
     var result =
-        RackLossResult.of(figures, plan.schema().maxAge(), session.load().expiryCounts(), cacheMb);
+        RackLossResult.of(
+            figures,
+            plan.schema().maxAge(),
+            session.load().expiryCounts(),
+            cacheMb,
+            session.load().refusalsByCause());
     audience.accept(new Event.Measured(result));
     return new Findings(session.verify().acknowledgedWrites(), result);
   }
@@ -217,6 +226,8 @@ public final class RackLossDrill implements Drill {
     run.step("giving the lost servers their shards again");
     if (session.team().isFirst()) {
       ShardReturn.restore(session, holdings);
+      // A move hands over its last edits, and their flush would take the new log with it.
+      session.admin().run(OperationRequest.flushTable(session.table()));
     }
     session.team().meet("the return of the shards");
   }

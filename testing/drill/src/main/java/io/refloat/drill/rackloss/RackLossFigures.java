@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  * @param unsplitBytes the part of their logs that they had not split ahead by then
  * @param slowestServerFromDetectionS the same for one server's shards, from its own detection
  * @param brownoutS of the {@code brownoutWatchedS} from the fault until the rack was brought back
+ * @param refusedRequests in that time, each try of a probe included
  * @param backlogAbsorbedS from the fault until every request due in the blackout was answered
  * @param longestWaitS of any client of the live load
  * @param liveWritesPerS what was really acknowledged in the last seconds before the fault
@@ -61,6 +62,8 @@ public record RackLossFigures(
     long healthyEvicted,
     int brownoutS,
     int brownoutWatchedS,
+    long refusedRequests,
+    long refusedRequestsBefore,
     double backlogAbsorbedS,
     double longestWaitS,
     long liveWritesPerS,
@@ -69,6 +72,8 @@ public record RackLossFigures(
     @Nullable CpuPerWrite cpuMicrosPerWrite,
     Phases phases,
     List<Milestone> timeline,
+    HeirTimes heirs,
+    Requests requests,
     LongestWaits clientsLongestWaits,
     Survivors survivors,
     HotShards hotShards,
@@ -89,7 +94,13 @@ public record RackLossFigures(
    * @param clientS from the last open that the coordinator heard of until the client had its
    *     answers; negative if the client was quicker
    */
-  public record Phases(double detectS, double fenceS, double splitS, double openS, double clientS) {
+  public record Phases(
+      double detectS,
+      double fenceS,
+      double splitS,
+      double openS,
+      double clientS,
+      AfterOpens afterOpens) {
     static Phases of(Blackout blackout) {
       Duration detected = blackout.untilDetection();
       Duration fenced = blackout.untilAll(Times::fencedNanos);
@@ -100,7 +111,19 @@ public record RackLossFigures(
           seconds(fenced.minus(detected)),
           seconds(split.minus(fenced)),
           seconds(opened.minus(split)),
-          seconds(blackout.window().length().minus(opened)));
+          seconds(blackout.window().length().minus(opened)),
+          AfterOpens.of(blackout));
+    }
+  }
+
+  /** Single requests: all just before the fault, and those during the blackout. */
+  public record Requests(Waits before, Waits orphans, Waits bystanders) {}
+
+  /** The typical request, and the slowest hundredth. */
+  public record Waits(long count, long failed, double p50Ms, double p99Ms) {
+    static Waits of(Latencies all) {
+      return new Waits(
+          all.count(), all.failed(), millis(all.percentile(50)), millis(all.percentile(99)));
     }
   }
 
@@ -235,6 +258,7 @@ public record RackLossFigures(
       long maxAgeS,
       RowStyle rows,
       int dataMb,
+      boolean dataOnlyOnLost,
       int logMb,
       Skew skew,
       Loss loss,
@@ -259,7 +283,8 @@ public record RackLossFigures(
           load.shards(),
           load.schema().maxAge().toSeconds(),
           load.schema().rows(),
-          plan.dataMb(),
+          plan.data().mb(),
+          plan.data().onlyOnLost(),
           plan.log().mb(),
           plan.log().skew(),
           plan.loss(),
@@ -303,6 +328,8 @@ public record RackLossFigures(
         seen.healthyEvicted(),
         load.brownout().seconds(),
         load.brownout().watchedSeconds(),
+        load.refused(),
+        load.refusedBefore(),
         seconds(load.untilAllAnswered()),
         waits.mostS(),
         Units.perSecond(writes.count() - writes.failed(), Experience.SAMPLE),
@@ -311,6 +338,9 @@ public record RackLossFigures(
         seen.strike().cost().orElse(null),
         Phases.of(blackout),
         Milestone.timeline(seen.strike(), load),
+        HeirTimes.of(blackout),
+        new Requests(
+            Waits.of(load.before()), Waits.of(load.ofOrphans()), Waits.of(load.bystanders())),
         waits,
         Survivors.of(blackout),
         HotShards.of(seen.backlog().lostShares(), blackout),

@@ -12,13 +12,12 @@ import java.util.Optional;
 /**
  * What a rack-loss drill does.
  *
- * @param dataMb what each server has in files before its log is built
  * @param sharedProbe whether the probe goes through the load's clients, and not one of its own
  */
 public record RackLossPlan(
     Shape shape,
     LoadSchema schema,
-    int dataMb,
+    Data data,
     Log log,
     Loss loss,
     Rate rate,
@@ -26,8 +25,15 @@ public record RackLossPlan(
     boolean sharedProbe,
     Timing timing,
     NodeOptions options) {
-  public RackLossPlan {
-    DataAtRest.requireSize(dataMb);
+  /**
+   * What each server has in files before its log is built.
+   *
+   * @param onlyOnLost whether the others have none
+   */
+  public record Data(int mb, boolean onlyOnLost) {
+    public Data {
+      DataAtRest.requireSize(mb);
+    }
   }
 
   /**
@@ -158,7 +164,7 @@ public record RackLossPlan(
     return new RackLossPlan(
         shape,
         LoadSchema.KEPT_FOR_A_WEEK,
-        0,
+        new Data(0, false),
         Log.of(shape),
         new Loss(Extent.RACK, Fault.SILENT, coordinator),
         new Rate.OfTheShape(),

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.refloat.drill.load.ExpiryCounts;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The result of a rack-loss drill. The figures of its first loss are its own fields, since a real
@@ -11,6 +12,7 @@ import java.util.List;
  *
  * @param maxAgeS the table's limit on age; zero for none
  * @param cacheMb the most that any survivor's cache may hold, to set beside its data at rest
+ * @param refusalsByCause of this member, over the whole drill
  */
 public record RackLossResult(
     @JsonUnwrapped RackLossFigures first,
@@ -18,16 +20,22 @@ public record RackLossResult(
     long maxAgeS,
     ExpiryCounts expiringCells,
     long cacheMb,
+    Map<String, Integer> refusalsByCause,
     List<RackLossFigures> laterLosses) {
 
   static RackLossResult of(
-      List<RackLossFigures> losses, Duration maxAge, ExpiryCounts expiring, long cacheMb) {
+      List<RackLossFigures> losses,
+      Duration maxAge,
+      ExpiryCounts expiring,
+      long cacheMb,
+      Map<String, Integer> refusalsByCause) {
     return new RackLossResult(
         losses.getFirst(),
         losses.stream().mapToDouble(RackLossFigures::blackoutFromFaultS).max().orElseThrow(),
         maxAge.toSeconds(),
         expiring,
         cacheMb,
+        refusalsByCause,
         losses.subList(1, losses.size()));
   }
 }

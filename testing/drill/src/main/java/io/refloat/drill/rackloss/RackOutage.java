@@ -79,6 +79,16 @@ public final class RackOutage {
     return strike.blackout().faultNanos();
   }
 
+  /** From the fault. */
+  public Duration blackout() {
+    return strike.blackout().window().length();
+  }
+
+  /** Known once the rack has been brought back. */
+  public long healthyEvicted() {
+    return Objects.requireNonNull(ended).healthyEvicted();
+  }
+
   /** When the rack was told to return. */
   public long returnNanos() {
     return Objects.requireNonNull(ended).back().from();
@@ -112,6 +122,7 @@ public final class RackOutage {
             load.schema().maxAge().toSeconds(),
             load.schema().rows(),
             dataMb,
+            false,
             0,
             Skew.LOG_NORMAL,
             loss,

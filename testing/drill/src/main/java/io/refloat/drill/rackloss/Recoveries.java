@@ -1,5 +1,6 @@
 package io.refloat.drill.rackloss;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.refloat.drill.rackloss.CoordinatorWatch.Reign;
 import io.refloat.drill.rackloss.Fall.Victim;
 import io.refloat.drill.stage.Effort;
@@ -8,9 +9,12 @@ import io.refloat.drill.stage.Session;
 import io.refloat.drill.stage.Stage;
 import io.refloat.protocol.admin.ClusterStatus;
 import io.refloat.protocol.admin.Recovery;
+import io.refloat.protocol.control.HeirReport;
 import io.refloat.protocol.control.InspectReply;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** What the cluster itself says of a loss, with every time on the load's clock. */
@@ -22,14 +26,35 @@ record Recoveries(List<Times> servers, List<Reign> reigns) {
    * One survivor's part in the recovery, from its own counters.
    *
    * @param tailsReadNanos when it last had gathered its edits from a dead log; long ago if never
+   * @param askedNanos when the last of its shards began its first request
+   * @param answeredNanos when the probe had its last answer from it; long ago if it had none
+   * @param packedReport its {@link HeirReport}, in a form that members can exchange
    */
   record Work(
+      String server,
       long logBytesSplit,
       long editsReplayed,
+      long draftedNanos,
+      long sealedNanos,
       long toldNanos,
       long tailsReadNanos,
-      long openedNanos) {
-    static List<Work> between(List<InspectReply> before, List<InspectReply> after, Inspector by) {
+      long openedNanos,
+      long askedNanos,
+      long answeredNanos,
+      String packedReport) {
+    HeirReport report() {
+      try {
+        return HeirReport.parseFrom(Base64.getDecoder().decode(packedReport));
+      } catch (InvalidProtocolBufferException e) {
+        throw new IllegalStateException(e);
+      }
+    }
+
+    static List<Work> between(
+        List<InspectReply> before,
+        List<InspectReply> after,
+        Map<String, Long> answered,
+        Inspector by) {
       var work = new ArrayList<Work>();
       Effort.forEachPair(
           before,
@@ -37,11 +62,17 @@ record Recoveries(List<Times> servers, List<Reign> reigns) {
           (from, to) ->
               work.add(
                   new Work(
+                      to.getName(),
                       to.getLogBytesSplit() - from.getLogBytesSplit(),
                       to.getEditsReplayed() - from.getEditsReplayed(),
+                      by.nanosOf(to, to.getInherited().getDraftedMicros()),
+                      by.nanosOf(to, to.getInherited().getSealedMicros()),
                       by.nanosOf(to, to.getToldToOpenMicros()),
                       by.nanosOf(to, to.getTailsReadMicros()),
-                      by.nanosOf(to, to.getOpenedMicros()))));
+                      by.nanosOf(to, to.getOpenedMicros()),
+                      by.nanosOf(to, to.getAskedMicros()),
+                      answered.getOrDefault(to.getName(), by.nanosOf(to, 0)),
+                      Base64.getEncoder().encodeToString(to.getInherited().toByteArray()))));
       return work;
     }
   }

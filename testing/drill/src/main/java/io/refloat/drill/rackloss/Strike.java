@@ -2,8 +2,11 @@ package io.refloat.drill.rackloss;
 
 import static io.refloat.drill.stage.Units.seconds;
 
+import io.refloat.client.ShardInfo;
 import io.refloat.drill.DrillRun;
+import io.refloat.drill.history.RowRange;
 import io.refloat.drill.load.ClientWaits;
+import io.refloat.drill.load.Load;
 import io.refloat.drill.members.Team;
 import io.refloat.drill.rackloss.RackLossDrill.Event;
 import io.refloat.drill.rackloss.RackLossFigures.Phases;
@@ -17,7 +20,9 @@ import io.refloat.protocol.admin.ServerStatus;
 import io.refloat.protocol.control.InspectReply;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -138,7 +143,8 @@ final class Strike {
             Recoveries.class,
             () -> Recoveries.await(session, Blackout.victimsOf(falls), watch));
     List<Work> work =
-        Work.between(before, session.inspector().survey(surveyed), session.inspector());
+        Work.between(
+            before, session.inspector().survey(surveyed), lastAnswers(falls), session.inspector());
     var blackout =
         new Blackout(falls, recoveries, team.gather("the survivors' work", Work.class, work));
     run.step(
@@ -149,5 +155,22 @@ final class Strike {
                 seconds(blackout.fromDetection()),
                 Phases.of(blackout)));
     return blackout;
+  }
+
+  /** When the probe had its last answer from each heir. Only the first member finds that out. */
+  private Map<String, Long> lastAnswers(List<Fall> falls) {
+    var last = new HashMap<String, Long>();
+    if (team.isFirst()) {
+      var backByRows = new HashMap<RowRange, Long>();
+      falls.forEach(
+          fall -> fall.orphans().forEach(it -> backByRows.put(it.rows(), it.backNanos())));
+      for (ShardInfo shard : session.load().shards()) {
+        Long back = backByRows.get(Load.rowsOf(shard));
+        if (back != null && shard.server() != null) {
+          last.merge(shard.server().getName(), back, Math::max);
+        }
+      }
+    }
+    return last;
   }
 }

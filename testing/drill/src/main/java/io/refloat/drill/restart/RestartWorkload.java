@@ -1,9 +1,9 @@
 package io.refloat.drill.restart;
 
-import io.refloat.client.ClientOptions;
 import io.refloat.client.RefloatClient;
 import io.refloat.drill.DrillRun;
 import io.refloat.drill.Violations;
+import io.refloat.drill.clients.DrillClients;
 import io.refloat.drill.stage.Automatic;
 import io.refloat.drill.stage.Stage;
 import io.refloat.drill.standin.Churn;
@@ -32,7 +32,7 @@ final class RestartWorkload implements AutoCloseable {
     this.plan = plan;
     violations = run.violations();
     client =
-        RefloatClient.connect(coordinators, ClientOptions.DEFAULT, network, Environment.system());
+        RefloatClient.connect(coordinators, DrillClients.OPTIONS, network, Environment.system());
     servers = StandIns.sharing(plan.servers(), coordinators, network);
     churn =
         new Churn(

@@ -3,6 +3,7 @@ package io.refloat.drill.rolling;
 import io.refloat.client.OperationRequest;
 import io.refloat.drill.Drill;
 import io.refloat.drill.DrillRun;
+import io.refloat.drill.history.Brownout;
 import io.refloat.drill.history.Latencies;
 import io.refloat.drill.history.Window;
 import io.refloat.drill.load.LoadReport;
@@ -29,14 +30,22 @@ import java.util.Optional;
  * Follows docs/operating/operations.md through a restart of every node, one at a time, under load.
  * No request may fail. It ends when the balancer has given the last server its share again.
  *
+ * @param byRack whether each rack's nodes go together, as docs/operating/upgrading.md has it
  * @param newBuild the {@code refloat} command of a build, for a {@link RollingUpgrade} instead
  */
-public record RollingRestartDrill(Shape shape, Optional<Path> newBuild) implements Drill {
+public record RollingRestartDrill(Shape shape, boolean byRack, Optional<Path> newBuild)
+    implements Drill {
   static final Duration CALM = Duration.ofSeconds(5);
 
   /** What clients saw of the requests that were due in one part of the drill. */
   public record Part(
-      String name, double seconds, long requests, long failed, double p99Ms, double longestMs) {}
+      String name,
+      double seconds,
+      long requests,
+      long failed,
+      int brownoutS,
+      double p99Ms,
+      double longestMs) {}
 
   /**
    * The result.
@@ -85,21 +94,13 @@ public record RollingRestartDrill(Shape shape, Optional<Path> newBuild) implemen
     }
   }
 
-  private static Map<String, Window> restartAll(DrillRun run, Stage stage)
+  private Map<String, Window> restartAll(DrillRun run, Stage stage)
       throws IOException, InterruptedException {
     var windows = new LinkedHashMap<String, Window>();
     long from = stage.load().now();
     run.pass(CALM, "live traffic");
     windows.put("before", new Window(from, stage.load().now()));
-    for (Role role : List.of(Role.CATALOG, Role.FILE_NODE, Role.COORDINATOR, Role.SERVER)) {
-      from = stage.load().now();
-      Node active = stage.activeCoordinator();
-      List<Node> nodes = stage.cluster().layout().withRole(role);
-      for (Node node : nodes.stream().sorted(Comparator.comparing(active::equals)).toList()) {
-        restart(run, stage, node);
-      }
-      windows.put(role.label(), new Window(from, stage.load().now()));
-    }
+    windows.putAll(byRack ? restartByRack(run, stage) : restartByRole(run, stage));
     run.step("waiting for the balancer");
     Stage.await(
         "the balancer begins",
@@ -107,20 +108,56 @@ public record RollingRestartDrill(Shape shape, Optional<Path> newBuild) implemen
     from = stage.load().now();
     Stage.await("every server has its share", () -> isBalanced(stage));
     windows.put("balancing", new Window(from, stage.load().now()));
+    run.pass(Duration.ofSeconds(1), "live traffic"); // for the last part's last second
     return windows;
+  }
+
+  private static Map<String, Window> restartByRole(DrillRun run, Stage stage)
+      throws IOException, InterruptedException {
+    var windows = new LinkedHashMap<String, Window>();
+    for (Role role : List.of(Role.CATALOG, Role.FILE_NODE, Role.COORDINATOR, Role.SERVER)) {
+      long from = stage.load().now();
+      Node active = stage.activeCoordinator();
+      List<Node> nodes = stage.cluster().layout().withRole(role);
+      for (Node node : nodes.stream().sorted(Comparator.comparing(active::equals)).toList()) {
+        restart(run, stage, List.of(node));
+      }
+      windows.put(role.label(), new Window(from, stage.load().now()));
+    }
+    return windows;
+  }
+
+  private static Map<String, Window> restartByRack(DrillRun run, Stage stage)
+      throws IOException, InterruptedException {
+    var windows = new LinkedHashMap<String, Window>();
+    for (String rack : stage.cluster().layout().racks()) {
+      long from = stage.load().now();
+      restart(run, stage, stage.cluster().layout().inRack(rack));
+      windows.put(rack, new Window(from, stage.load().now()));
+    }
+    return windows;
+  }
+
+  /** Rounded up, so a second may count for two parts. */
+  private static Window inWholeSeconds(Window window) {
+    long second = Duration.ofSeconds(1).toNanos();
+    return new Window(
+        window.from(), window.from() + Math.ceilDiv(window.length().toNanos(), second) * second);
   }
 
   private static boolean isBalanced(Stage stage) {
     return Automatic.leastShare(stage.admin().status()) >= Automatic.ENOUGH_OF_A_SHARE;
   }
 
-  private static void restart(DrillRun run, Stage stage, Node node)
+  static void restart(DrillRun run, Stage stage, List<Node> nodes)
       throws IOException, InterruptedException {
-    run.step("restarting " + node);
-    if (node.role() == Role.SERVER) {
-      stage.admin().run(OperationRequest.drainServer(node.name()));
+    run.step("restarting " + nodes);
+    for (Node node : nodes) {
+      if (node.role() == Role.SERVER) {
+        stage.admin().run(OperationRequest.drainServer(node.name()));
+      }
     }
-    stage.cluster().stop(List.of(node));
+    stage.cluster().stop(nodes);
     stage.cluster().up(run::progress);
   }
 
@@ -132,6 +169,7 @@ public record RollingRestartDrill(Shape shape, Optional<Path> newBuild) implemen
         Units.seconds(Duration.ofNanos(window.to() - window.from())),
         seen.count(),
         seen.failed(),
+        Brownout.of(report.history(), inWholeSeconds(window), _ -> true).seconds(),
         Units.millis(seen.percentile(99)),
         Units.millis(seen.longest()));
   }

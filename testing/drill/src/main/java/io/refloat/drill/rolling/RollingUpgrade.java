@@ -1,6 +1,5 @@
 package io.refloat.drill.rolling;
 
-import io.refloat.client.OperationRequest;
 import io.refloat.drill.DrillRun;
 import io.refloat.drill.history.Window;
 import io.refloat.drill.stage.Stage;
@@ -77,14 +76,8 @@ final class RollingUpgrade {
     for (String rack : chosen) {
       run.step("restarting %s with the %s build".formatted(rack, withNewBuild ? "new" : "old"));
       List<Node> nodes = cluster.layout().inRack(rack);
-      for (Node node : nodes) {
-        if (node.role() == Role.SERVER) {
-          stage.admin().run(OperationRequest.drainServer(node.name()));
-        }
-        choose(node, withNewBuild);
-      }
-      cluster.stop(nodes);
-      cluster.up(run::progress);
+      nodes.forEach(node -> choose(node, withNewBuild));
+      RollingRestartDrill.restart(run, stage, nodes);
     }
   }
 

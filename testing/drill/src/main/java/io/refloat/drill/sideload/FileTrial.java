@@ -1,5 +1,8 @@
 package io.refloat.drill.sideload;
 
+import io.refloat.backup.BackupLocation;
+import io.refloat.backup.BackupRepository;
+import io.refloat.backup.ScheduledBackups;
 import io.refloat.client.BulkLoad;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
@@ -9,12 +12,16 @@ import io.refloat.client.RowChange;
 import io.refloat.client.Scan;
 import io.refloat.drill.history.Promise;
 import io.refloat.environment.Environment;
+import io.refloat.protocol.admin.BackupScheduleStatus;
 import io.refloat.protocol.admin.Operation;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -27,12 +34,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Bulk loads into a table of its own that is being written to and split or merged, and then perhaps
- * a backup and a restore of it. Each load must show wholly or not at all, at one instant, above all
- * that came before it and below all that came after.
+ * a backup, by hand or by a schedule, and a restore of it. Each load must show wholly or not at
+ * all, at one instant, above all that came before it and below all that came after.
  */
 public final class FileTrial {
   private static final Duration PAUSE = Duration.ofMillis(200);
   private static final Duration BETWEEN_READS = Duration.ofMillis(3);
+  private static final Duration PERIOD = Duration.ofSeconds(1);
   private static final int SHARDS = 3;
   private static final int AT_ONCE = 3;
   private static final int LOADS = 2;
@@ -91,8 +99,10 @@ public final class FileTrial {
       changeSomeRows();
       if (random.nextBoolean()) {
         operator.insistOn(OperationRequest.compactTable(table));
-      } else {
+      } else if (random.nextBoolean()) {
         backUpAndRestore(backups.toAbsolutePath().toString());
+      } else {
+        scheduleAndRestore(backups.toAbsolutePath().toString());
       }
     } finally {
       stopping = true;
@@ -206,6 +216,57 @@ public final class FileTrial {
     operator.insistOn(OperationRequest.restoreBackup(name, where, name));
     expectCounts(Promise.WHOLE_BACKUP, name, before, after);
     operator.insistOn(OperationRequest.dropTable(name).purging());
+  }
+
+  /** Its backups expire as soon as they can, and are pruned beside those of other trials. */
+  private void scheduleAndRestore(String where) throws InterruptedException {
+    operator.insistOn(
+        OperationRequest.setBackupSchedule(table, List.of(table), PERIOD, PERIOD, where));
+    long[] before = rows.acknowledged();
+    // The next to end may have begun before that count, but not the one after it.
+    long seen = scheduleStatus().getBackedUpMicros();
+    operator.reshape();
+    for (int ended = 0; ended < 2; ) {
+      environment.sleep(PAUSE);
+      long now = scheduleStatus().getBackedUpMicros();
+      ended += now == seen ? 0 : 1;
+      seen = now;
+    }
+    operator.insistOn(OperationRequest.removeBackupSchedule(table));
+    // Or the one that is being restored might cease to be the last, and expire.
+    while (operator.retrying(() -> client.admin().operations(true)).stream()
+        .anyMatch(it -> it.getDescription().startsWith("back up " + table + " "))) {
+      environment.sleep(PAUSE);
+    }
+    String name = table + "-restored";
+    operator.insistOn(OperationRequest.restoreBackup(lastScheduled(where), where, name));
+    expectCounts(Promise.WHOLE_BACKUP, name, before, rows.tried());
+    operator.insistOn(OperationRequest.dropTable(name).purging());
+  }
+
+  private BackupScheduleStatus scheduleStatus() throws InterruptedException {
+    BackupScheduleStatus status =
+        operator.retrying(client.admin()::status).getBackupSchedulesList().stream()
+            .filter(it -> it.getSchedule().getName().equals(table))
+            .findAny()
+            .orElseThrow(() -> new IllegalStateException("the schedule of " + table + " is gone"));
+    if (status.getFailure().startsWith("the last backup")) {
+      operator.requireAFault(status.getFailure());
+    }
+    return status;
+  }
+
+  private String lastScheduled(String where) {
+    try (BackupRepository place = new BackupLocation(where).open()) {
+      return new ScheduledBackups(place, table)
+          .latest(Optional.empty())
+          .backups()
+          .getFirst()
+          .id()
+          .name();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private void expectCounts(Promise promise, String name, long[] least, long[] most)

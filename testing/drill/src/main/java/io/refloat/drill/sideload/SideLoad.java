@@ -1,12 +1,12 @@
 package io.refloat.drill.sideload;
 
-import io.refloat.client.ClientOptions;
 import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.RefloatException;
 import io.refloat.client.Table;
 import io.refloat.drill.Violations;
+import io.refloat.drill.clients.DrillClients;
 import io.refloat.drill.history.Promise;
 import io.refloat.drill.load.Setbacks;
 import io.refloat.environment.Environment;
@@ -81,7 +81,7 @@ public final class SideLoad implements AutoCloseable {
 
   RefloatClient connect(Network network) {
     clients.add(
-        RefloatClient.connect(coordinators, ClientOptions.DEFAULT, network, Environment.system()));
+        RefloatClient.connect(coordinators, DrillClients.OPTIONS, network, Environment.system()));
     return clients.getLast();
   }
 

@@ -147,7 +147,8 @@ final class VersionChanges {
         .append(LOG, TEXT.bytes(), suffix)
         .readValue(LOG, TEXT.bytes())
         .readTimestamp(LOG, COUNTER.bytes())
-        .readTimestamp(LOG, TEXT.bytes());
+        .readTimestamp(LOG, TEXT.bytes())
+        .readPickedTime();
     return (row, result) -> {
       long count =
           1
@@ -160,6 +161,11 @@ final class VersionChanges {
       addNewest(
           row, COUNTER, result.counters().get(1), ByteString.copyFrom(Longs.toByteArray(count)));
       addNewest(row, TEXT, result.counters().get(2), text);
+      long picked = result.counters().get(3);
+      expect(
+          "whether the picked " + picked + " is of the present, and not above the counter's",
+          true,
+          picked > past + BAND && picked <= result.counters().get(1));
     };
   }
 

@@ -1,11 +1,11 @@
 package io.refloat.drill.simulated;
 
 import io.refloat.client.Admin;
-import io.refloat.client.ClientOptions;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.RefloatException;
 import io.refloat.client.ShardInfo;
+import io.refloat.drill.clients.DrillClients;
 import io.refloat.drill.history.Window;
 import io.refloat.drill.load.Load;
 import io.refloat.drill.load.LoadPlan;
@@ -39,7 +39,7 @@ record AbandonedLog(SimulatedRun run, LoggedBugs bugs) {
         LoadPlan.of(store.simulation.random().nextLong(), run.knobs.shards(), WRITES_PER_SECOND)
             .withWritesPerRead(2)
             .withTable("abandoned");
-    RefloatClient client = store.connect(ClientOptions.DEFAULT.timeout());
+    RefloatClient client = store.connect(DrillClients.OPTIONS.timeout());
     try (Load load = Load.create(driver, client, plan)) {
       load.startTraffic();
       load.startOperations(run.knobs.betweenOperations());

@@ -1,6 +1,6 @@
 package io.refloat.drill.simulated;
 
-import io.refloat.client.ClientOptions;
+import io.refloat.drill.clients.DrillClients;
 import io.refloat.drill.load.Load;
 import io.refloat.drill.load.LoadPlan;
 import io.refloat.drill.load.LoadReport;
@@ -32,7 +32,7 @@ record ClocksSetBack(SimulatedStore store, Knobs knobs) {
             .withTable("behind");
     setClocksBack();
     driver.sleep(knobs.timeouts().clockSettling().minus(BEFORE));
-    try (Load load = Load.create(driver, store.connect(ClientOptions.DEFAULT.timeout()), plan)) {
+    try (Load load = Load.create(driver, store.connect(DrillClients.OPTIONS.timeout()), plan)) {
       load.startTraffic();
       load.startOperations(knobs.betweenOperations());
       store.simulation.await("the time has gone back", STEP_WITHIN, this::timeFollowsTheClocks);

@@ -3,10 +3,10 @@ package io.refloat.drill.simulated;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.refloat.client.BulkLoad;
-import io.refloat.client.ClientOptions;
 import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
+import io.refloat.drill.clients.DrillClients;
 import io.refloat.drill.history.Promise;
 import io.refloat.drill.sideload.FileTrial;
 import java.io.IOException;
@@ -44,7 +44,7 @@ public final class FileRun {
 
   private static void requireASlowLoadToOutliveTheSweep(SimulatedStore store)
       throws InterruptedException {
-    RefloatClient client = store.connect(ClientOptions.DEFAULT.timeout());
+    RefloatClient client = store.connect(DrillClients.OPTIONS.timeout());
     client.admin().run(OperationRequest.createTable("slow", List.of(Family.named("f")), List.of()));
     try (BulkLoad load = client.beginBulkLoad("slow")) {
       load.put("row", "f", "q", "v").writeFiles();

@@ -1,7 +1,7 @@
 package io.refloat.drill.simulated;
 
-import io.refloat.client.ClientOptions;
 import io.refloat.client.RefloatClient;
+import io.refloat.drill.clients.DrillClients;
 import io.refloat.drill.load.FullDiskSpell;
 import io.refloat.drill.load.Load;
 import io.refloat.drill.load.LoadPlan;
@@ -28,7 +28,7 @@ record FullStorage(SimulatedStore store, Knobs knobs) implements FullDiskSpell.D
         LoadPlan.of(store.simulation.random().nextLong(), knobs.shards(), WRITES_PER_SECOND)
             .withWritesPerRead(2)
             .withTable("full");
-    RefloatClient client = store.connect(ClientOptions.DEFAULT.timeout());
+    RefloatClient client = store.connect(DrillClients.OPTIONS.timeout());
     try {
       return new FullDiskSpell(store.simulation.driver(), client, this).run(plan);
     } catch (IOException e) {

@@ -1,5 +1,6 @@
 package io.refloat.drill.simulated;
 
+import io.refloat.coordinator.CoordinatorSettings;
 import io.refloat.coordinator.balancing.BalancerSettings;
 import io.refloat.environment.Timeouts;
 import io.refloat.server.checkpoint.CheckpointPolicy;
@@ -61,6 +62,13 @@ record Knobs(
         Timeouts.DEFAULT.withSilence(silenceLimit));
   }
 
+  /**
+   * A coordinator that saves its state often also gives each few shards a manifest of their own.
+   */
+  int manifestBytes() {
+    return snapshotEvery < 1_000 ? (int) snapshotEvery : CoordinatorSettings.USUAL_MANIFEST_BYTES;
+  }
+
   static Knobs draw(RandomGenerator random) {
     return new Knobs(
         random.nextInt(2, 7),
@@ -98,6 +106,11 @@ record Knobs(
         oneOf(random, 16, 64, 4_096) << 10,
         oneOf(random, 10, 40, 2_000),
         Duration.ofSeconds(oneOf(random, 1, 3)));
+  }
+
+  /** A rack has two servers at most, so this is what lets any of them relay. */
+  int fewestToRelay() {
+    return servers % 2 == 0 ? 1 : 2;
   }
 
   Duration silenceLimit() {

@@ -4,6 +4,8 @@ import static java.util.stream.Collectors.toSet;
 
 import io.refloat.coordinator.StepWatcher;
 import io.refloat.coordinator.gc.UnreferencedFiles;
+import io.refloat.coordinator.snapshots.ManifestFiles;
+import io.refloat.coordinator.snapshots.ManifestNumber;
 import io.refloat.coordinator.state.Assignment;
 import io.refloat.coordinator.state.CheckpointRef;
 import io.refloat.coordinator.state.ClusterImage;
@@ -11,15 +13,20 @@ import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.FencedWalState;
 import io.refloat.coordinator.state.FileHolder;
 import io.refloat.coordinator.state.ShardState;
+import io.refloat.coordinator.state.Snapshot;
+import io.refloat.coordinator.state.SnapshotManifest;
+import io.refloat.coordinator.state.SnapshotPart;
 import io.refloat.coordinator.state.SortedFileRef;
 import io.refloat.coordinator.state.UnflushedWalRef;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.simulation.SimulatedNode;
+import io.refloat.storage.StorageException;
 import io.refloat.storage.StoragePath;
 import io.refloat.storage.memory.MemoryStorage;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -32,7 +39,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Checks after every step of a coordinator, and at every deletion, that no file or log which the
  * state names is gone. It does not ask {@link FileHolder}, which is what it checks: it finds the
- * references by reflection, wherever in the state they lie.
+ * references by reflection, wherever in the state they lie, and in the parts of manifests, where
+ * the coordinator goes by their indexes.
  */
 final class NamedFileWatch implements StepWatcher {
   private static final ClassValue<List<Method>> ACCESSORS =
@@ -48,6 +56,7 @@ final class NamedFileWatch implements StepWatcher {
   private final MemoryStorage storage;
   private final SimulatedNode driver;
   private final Set<String> strays = new HashSet<>();
+  private final Map<SnapshotManifest, List<String>> inManifests = new HashMap<>();
   private long newestGeneration;
   private Collection<List<String>> durablyNamed = List.of();
 
@@ -94,11 +103,39 @@ final class NamedFileWatch implements StepWatcher {
 
   /** Takes what a sweep would find for deleted, since few runs last until a real one. */
   void sweepOnPaper(ClusterImage durable, Set<String> stored) {
-    var unreferenced = new UnreferencedFiles(durable);
-    for (String path : stored) {
-      if (unreferenced.contains(path) && strays.add(path) && isNamed(path)) {
-        fail(path + " would be swept, though it is named");
+    var unreferenced =
+        new UnreferencedFiles(durable, ManifestNumber.NONE, new ManifestFiles(storage));
+    try {
+      for (String path : stored) {
+        if (unreferenced.contains(path) && strays.add(path) && isNamed(path)) {
+          fail(path + " would be swept, though it is named");
+        }
       }
+    } catch (StorageException _) {
+      // A snapshot has been deleted since the image was taken, and a real sweep would fail too.
+    }
+  }
+
+  /** The sorted files in the manifests of an image's snapshots. */
+  Stream<String> filesInManifestsOf(ClusterImage image) {
+    return image.snapshots().stream().flatMap(this::filesInManifestsOf);
+  }
+
+  private Stream<String> filesInManifestsOf(Snapshot snapshot) {
+    return snapshot
+        .stored()
+        .readable()
+        .flatMap(
+            manifest -> inManifests.computeIfAbsent(manifest, it -> read(snapshot, it)).stream());
+  }
+
+  private List<String> read(Snapshot snapshot, SnapshotManifest manifest) {
+    try {
+      return new ManifestFiles(storage)
+          .partsIn(snapshot, manifest).stream().flatMap(SnapshotPart::paths).toList();
+    } catch (StorageException e) {
+      fail(manifest.path() + " is named, but cannot be read: " + e.getMessage());
+      return List.of();
     }
   }
 
@@ -132,19 +169,22 @@ final class NamedFileWatch implements StepWatcher {
         });
   }
 
-  private static Stream<String> pathsIn(Object value) {
+  private Stream<String> pathsIn(Object value) {
     return switch (value) {
       case SortedFileRef file -> Stream.of(file.path());
       case UnflushedWalRef edits -> Stream.of(edits.log());
       case CheckpointRef manifest -> manifest.paths();
+      case SnapshotManifest manifest -> Stream.of(manifest.path());
+      case Snapshot snapshot ->
+          Stream.concat(partsOf(snapshot).flatMap(this::pathsIn), filesInManifestsOf(snapshot));
       case ShardState shard when shard.phase() != Assignment.Phase.CLOSED ->
           Stream.concat(
               pathsIn(shard.contents()),
               Stream.of(StorageLayout.serverLog(shard.server().value())));
-      case Collection<?> all -> all.stream().flatMap(NamedFileWatch::pathsIn);
+      case Collection<?> all -> all.stream().flatMap(this::pathsIn);
       case Map<?, ?> map -> pathsIn(map.values());
-      case Optional<?> some -> some.stream().flatMap(NamedFileWatch::pathsIn);
-      default -> partsOf(value).flatMap(NamedFileWatch::pathsIn);
+      case Optional<?> some -> some.stream().flatMap(this::pathsIn);
+      default -> partsOf(value).flatMap(this::pathsIn);
     };
   }
 

@@ -10,7 +10,8 @@ package io.refloat.drill.simulated;
  * @param deathsInRounds as the file of a round was being committed, or its manifest reported
  * @param deathsInLoads as an heir was reading a dead server's log or runs, to open its shards
  * @param quickVerdicts the times that a coordinator told servers of a lost rack or machine
- * @param handovers the shards that were closed with no last flush
+ * @param handovers the shards that were closed with no last flush and no checkpoint
+ * @param closingCheckpoints the files with which shards were closed
  */
 public record Reached(
     long recoveriesFromRuns,
@@ -19,8 +20,9 @@ public record Reached(
     long deathsInRounds,
     long deathsInLoads,
     long quickVerdicts,
-    long handovers) {
-  static final Reached NOTHING = new Reached(0, 0, 0, 0, 0, 0, 0);
+    long handovers,
+    long closingCheckpoints) {
+  static final Reached NOTHING = new Reached(0, 0, 0, 0, 0, 0, 0, 0);
 
   Reached plus(Reached other) {
     return new Reached(
@@ -30,6 +32,7 @@ public record Reached(
         deathsInRounds + other.deathsInRounds,
         deathsInLoads + other.deathsInLoads,
         quickVerdicts + other.quickVerdicts,
-        handovers + other.handovers);
+        handovers + other.handovers,
+        closingCheckpoints + other.closingCheckpoints);
   }
 }

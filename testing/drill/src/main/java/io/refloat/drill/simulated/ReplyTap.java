@@ -2,6 +2,7 @@ package io.refloat.drill.simulated;
 
 import io.grpc.MethodDescriptor;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.Beat;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.admin.WatchMapReply;
 import io.refloat.protocol.data.WriteReply;
@@ -21,15 +22,14 @@ final class ReplyTap extends ForwardingNetwork {
   public <Q, R> CompletableFuture<R> call(
       Address to, MethodDescriptor<Q, R> method, Q request, Duration timeout) {
     CompletableFuture<R> reply = network.call(to, method, request, timeout);
-    reply.thenAccept(this::count);
+    reply.thenAccept(it -> count(it, Beat.isPatient(request)));
     return reply;
   }
 
-  private void count(Object reply) {
+  private void count(Object reply, boolean wasPatient) {
     switch (reply) {
       case WatchMapReply news when news.getContinues() -> laterMapPages++;
-      case WriteReply write when write.getNextAppendMicros() > 0 ->
-          gatheredWrites += write.getOutcomesCount();
+      case WriteReply write when wasPatient -> gatheredWrites += write.getOutcomesCount();
       default -> {}
     }
   }

@@ -13,6 +13,9 @@ import io.refloat.drill.history.Window;
 import io.refloat.drill.load.Load;
 import io.refloat.drill.load.LoadPlan;
 import io.refloat.drill.load.LoadReport;
+import io.refloat.drill.load.UsageProbe;
+import io.refloat.drill.sideload.GrantTrial;
+import io.refloat.drill.sideload.LimitTrial;
 import io.refloat.drill.sideload.TrialSetting;
 import io.refloat.drill.sideload.VersionTrial;
 import io.refloat.environment.ClusterVersion;
@@ -20,6 +23,9 @@ import io.refloat.environment.VersionRange;
 import io.refloat.protocol.admin.ClusterStatus;
 import io.refloat.protocol.admin.ServerLocation;
 import io.refloat.protocol.admin.ServerStatus;
+import io.refloat.protocol.security.AccessRole;
+import io.refloat.protocol.security.CertificateHolder;
+import io.refloat.protocol.security.Proxies;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
 import java.time.Duration;
@@ -43,7 +49,7 @@ import org.slf4j.LoggerFactory;
  * One seed: load, operations and faults; healing, after which everything must come to rest by
  * itself; a full scan; a restart of everything; another scan; and the check of the whole record.
  * Each seed then goes on to a {@link CatalogCut}, to {@link FullStorage}, to {@link ClocksSetBack}
- * or to an {@link AbandonedLog}.
+ * or to an {@link AbandonedLog}, and some to a {@link StrainedStore}.
  */
 public final class SimulatedRun {
   private static final Logger log = LoggerFactory.getLogger(SimulatedRun.class);
@@ -67,6 +73,9 @@ public final class SimulatedRun {
   private static final int SEEDS_PER_TRIALS = 3 * SEEDS_PER_OLD_CLUSTER;
 
   private static final int SEEDS_PER_LOSS_OF_STATE = 3;
+
+  /** Of so many, one has a slow server and one a flood. */
+  private static final int SEEDS_PER_STRAIN = 7;
 
   private static final Duration SWEPT_WITHIN = Duration.ofMinutes(11);
 
@@ -131,6 +140,7 @@ public final class SimulatedRun {
     store = new SimulatedStore(simulation, knobs, heapBytes, balancer, firstVersion);
     if (seed % SEEDS_PER_FILE_NODES != 0) {
       store.addFileNodes();
+      store.storage.allowPreparedFences();
     }
     client = store.connect(knobs.clientTimeout());
     watchdog = new Watchdog(store);
@@ -186,8 +196,13 @@ public final class SimulatedRun {
       upgrade.requireEveryServerToKnow();
       LoadReport report = load.verify();
       requireNoViolation(report);
+      Optional<String> unreported = UsageProbe.fault(driver, client, plan.table());
+      if (unreported.isPresent()) {
+        throw new AssertionError(unreported.get());
+      }
       requireNoViolation(sufferARarerFault());
       comeToRest();
+      sufferStrain();
       watching.interrupt();
       if (seed % SEEDS_PER_SWEEP == 0) {
         dropEverythingAndAwaitTheSweep();
@@ -212,11 +227,48 @@ public final class SimulatedRun {
     };
   }
 
+  private void sufferStrain() throws InterruptedException {
+    int turn = Math.floorMod(seed, SEEDS_PER_STRAIN);
+    var strained = new StrainedStore(store, knobs);
+    if (turn == 0 || (turn == 1 && strained.canBeFlooded())) {
+      requireNoViolation(turn == 0 ? strained.withASlowServer() : strained.withAFlood());
+      comeToRest();
+    } else if (turn == 2) {
+      strained.withABulkJob().forEach(SimulatedRun::requireNoViolation);
+      comeToRest();
+    }
+  }
+
   private List<TrialOperators.Trial> trialsWith(TrialOperators.Trial files) {
     if (seed % SEEDS_PER_TRIALS == 1) {
-      return List.of(SnapshotRun::runTrial, files, SimulatedRun::runVersionTrial);
+      return List.of(SnapshotRun::runTrial, files, SimulatedRun::runVersionTrial, grantTrial());
+    }
+    if (seed % SEEDS_PER_OLD_CLUSTER == 1) {
+      return List.of(grantTrial());
     }
     return seed % SEEDS_PER_OLD_CLUSTER == 2 ? List.of(SimulatedRun::runVersionTrial) : List.of();
+  }
+
+  private static void runLimitTrial(TrialSetting setting) throws InterruptedException {
+    Optional<String> wrong = new LimitTrial(setting).run();
+    if (wrong.isPresent()) {
+      throw new AssertionError(Promise.LIMITS + ": " + wrong.get());
+    }
+  }
+
+  /** In half of the seeds its caller comes as through a gateway. */
+  private TrialOperators.Trial grantTrial() {
+    RefloatClient node = store.connectAs(new CertificateHolder("node", AccessRole.NODE));
+    RefloatClient tenant =
+        seed % 4 < 2
+            ? store.connectAs(GrantTrial.TENANT)
+            : node.onBehalfOf(Proxies.naming(GrantTrial.TENANT));
+    return setting -> {
+      Optional<String> wrong = new GrantTrial(setting, node.admin(), tenant).run();
+      if (wrong.isPresent()) {
+        throw new AssertionError(Promise.GRANTS + ": " + wrong.get());
+      }
+    };
   }
 
   private static void runVersionTrial(TrialSetting setting) throws InterruptedException {
@@ -245,11 +297,12 @@ public final class SimulatedRun {
 
   private Suffered sufferFaultsBeside(List<TrialOperators.Trial> trials, Load load, LoadPlan plan)
       throws InterruptedException {
-    if (trials.isEmpty()) {
+    if (seed % SEEDS_PER_OLD_CLUSTER == 0) {
       return sufferFaults(load, plan);
     }
     var operators = new TrialOperators(this);
     operators.start(trials);
+    operators.add(SimulatedRun::runLimitTrial);
     Suffered suffered = sufferFaults(load, plan);
     operators.finish();
     return suffered;

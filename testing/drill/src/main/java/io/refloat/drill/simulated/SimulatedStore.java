@@ -7,12 +7,14 @@ import io.refloat.coordinator.Coordinator;
 import io.refloat.coordinator.CoordinatorSettings;
 import io.refloat.coordinator.StepWatcher;
 import io.refloat.coordinator.balancing.BalancerSettings;
+import io.refloat.drill.clients.DrillClients;
 import io.refloat.environment.ClusterVersion;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.NodeVersions;
 import io.refloat.protocol.Routes;
 import io.refloat.protocol.probes.Observations;
+import io.refloat.protocol.security.CertificateHolder;
 import io.refloat.server.ServerIdentity;
 import io.refloat.server.ServerSettings;
 import io.refloat.server.StorageServer;
@@ -131,6 +133,12 @@ final class SimulatedStore {
     return RefloatClient.connect(addresses(), options, driver.network(), driver);
   }
 
+  /** A client in a process of its own beside the driver, as if it had that certificate. */
+  RefloatClient connectAs(CertificateHolder holder) {
+    SimulatedNode node = simulation.node(simulation.driver().host()).holding(holder);
+    return RefloatClient.connect(addresses(), DrillClients.OPTIONS, node.network(), node);
+  }
+
   private <T> List<Member<T>> members(
       String role, int count, BiFunction<SimulatedNode, SharedStorage, T> launcher) {
     return IntStream.rangeClosed(1, count)
@@ -145,6 +153,8 @@ final class SimulatedStore {
         CoordinatorSettings.of(node.host(), rackOf(node.host()), new Address(node.host(), PORT))
             .withTimeouts(knobs.timeouts())
             .withShortTailBytes(knobs.shortTailBytes())
+            .withFewestToRelay(knobs.fewestToRelay())
+            .withManifestBytes(knobs.manifestBytes())
             .withBalancer(balancer)
             .withFirstVersion(firstVersion)
             .withSnapshotEvery(knobs.snapshotEvery());

@@ -1,8 +1,8 @@
 package io.refloat.drill.simulated;
 
 import io.refloat.client.Admin;
-import io.refloat.client.ClientOptions;
 import io.refloat.client.OperationRequest;
+import io.refloat.drill.clients.DrillClients;
 import io.refloat.drill.history.Promise;
 import io.refloat.drill.sideload.SnapshotTrial;
 import io.refloat.drill.sideload.TrialSetting;
@@ -26,7 +26,7 @@ public final class SnapshotRun {
   private static void requireSnapshotsToOutliveTheSweep(SimulatedStore store)
       throws InterruptedException {
     store.simulation.driver().sleep(TrialRun.UNTIL_SWEPT);
-    Admin admin = store.connect(ClientOptions.DEFAULT.timeout()).admin();
+    Admin admin = store.connect(DrillClients.OPTIONS.timeout()).admin();
     for (SnapshotSummary kept : admin.snapshots()) {
       admin.run(
           OperationRequest.cloneTable(kept.getName(), kept.getName())

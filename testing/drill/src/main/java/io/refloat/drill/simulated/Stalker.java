@@ -48,7 +48,7 @@ final class Stalker {
     return store
         .wiretap
         .recoveries()
-        .plus(new Reached(0, 0, 0, deathsInRounds, deathsInLoads, 0, 0));
+        .plus(new Reached(0, 0, 0, deathsInRounds, deathsInLoads, 0, 0, 0));
   }
 
   private boolean strikesAt(Member<?> server, Faults.Call call, String name) {

@@ -1,7 +1,7 @@
 package io.refloat.drill.simulated;
 
-import io.refloat.client.ClientOptions;
 import io.refloat.client.RefloatClient;
+import io.refloat.drill.clients.DrillClients;
 import io.refloat.drill.load.Setbacks;
 import io.refloat.drill.sideload.TrialSetting;
 import io.refloat.simulation.SimulatedNode;
@@ -41,6 +41,12 @@ final class TrialOperators {
     faultsHaveBegun = true;
   }
 
+  /** Starts one more, amid the faults, for a trial that takes too long to hold them up for. */
+  void add(Trial trial) {
+    atWork++;
+    driver.start("operator", () -> repeat(trial));
+  }
+
   /** Lets the trials end, and returns how many have run among the faults. */
   int finish() throws InterruptedException {
     stopping = true;
@@ -49,7 +55,7 @@ final class TrialOperators {
   }
 
   private void repeat(Trial trial) {
-    RefloatClient client = run.store.connect(ClientOptions.DEFAULT.timeout());
+    RefloatClient client = run.store.connect(DrillClients.OPTIONS.timeout());
     try {
       runOnce(trial, client);
       inTheirFirstTrial--;

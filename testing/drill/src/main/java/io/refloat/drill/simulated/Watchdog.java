@@ -36,16 +36,25 @@ final class Watchdog {
   /** Far more than a run needs. Procedures that undo each other's work write so many at once. */
   private static final long MOST_RECORDS = 200_000;
 
+  /** Such a storm lets so little time pass that only a step can notice it. */
+  private static final long MOST_STEPS_IN_A_SECOND = 50_000;
+
   private final SimulatedStore store;
   private final SimulatedNode driver;
   private final NamedFileWatch namedFiles;
   private final Map<ShardId, SequencedSet<Long>> flushers = new HashMap<>();
+  private long second;
+  private long stepsInThatSecond;
 
   Watchdog(SimulatedStore store) {
     this.store = store;
     this.driver = store.simulation.driver();
     namedFiles = new NamedFileWatch(store.storage, driver);
-    store.watchSteps(namedFiles);
+    store.watchSteps(
+        (state, generation) -> {
+          countStep();
+          return namedFiles.stepped(state, generation);
+        });
   }
 
   /** Starts a thread that ends the run at the first broken invariant. */
@@ -76,6 +85,7 @@ final class Watchdog {
     Set<String> strays = stored();
     ClusterImage image = requireImage();
     strays.removeAll(image.namedFiles());
+    namedFiles.filesInManifestsOf(image).forEach(strays::remove);
     for (ServerState server : image.servers()) {
       if (server.stage() == ServerState.Stage.LIVE) {
         strays.remove(StorageLayout.serverLog(server.incarnation().value()));
@@ -106,6 +116,15 @@ final class Watchdog {
       if (member.running().filter(it -> it.status().recordsWritten() > MOST_RECORDS).isPresent()) {
         require(List.of(member + " writes records without end"));
       }
+    }
+  }
+
+  private void countStep() {
+    long now = store.simulation.elapsed().toSeconds();
+    stepsInThatSecond = now == second ? stepsInThatSecond + 1 : 1;
+    second = now;
+    if (stepsInThatSecond == MOST_STEPS_IN_A_SECOND) {
+      driver.start("watchdog", () -> require(List.of("a coordinator takes steps without end")));
     }
   }
 

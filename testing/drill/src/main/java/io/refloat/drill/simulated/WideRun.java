@@ -2,6 +2,7 @@ package io.refloat.drill.simulated;
 
 import io.refloat.client.ClientOptions;
 import io.refloat.client.RefloatClient;
+import io.refloat.drill.clients.DrillClients;
 import io.refloat.drill.history.Violation;
 import io.refloat.drill.load.Load;
 import io.refloat.drill.load.LoadPlan;
@@ -30,7 +31,7 @@ public final class WideRun {
    * How much wide runs did.
    *
    * @param laterMapPages that clients fetched after a first
-   * @param gatheredWrites that waited for the beat of a server with several busy clients
+   * @param gatheredWrites that came in on a server's beat
    */
   public record Figures(ModelFigures model, long laterMapPages, long gatheredWrites) {
     static final Figures NOTHING = new Figures(ModelFigures.NOTHING, 0, 0);
@@ -66,7 +67,7 @@ public final class WideRun {
     // The model gives up a row when a write to it times out, so its clients are patient.
     try (Load load = Load.create(driver, connect(hasty), plan);
         var model =
-            new ModelLoad(driver, connect(ClientOptions.DEFAULT), breadth.model(), this::fail)) {
+            new ModelLoad(driver, connect(DrillClients.OPTIONS), breadth.model(), this::fail)) {
       new TimeWatch(run.store, model.timeOff()).start();
       model.start();
       ClockFaults.start(run.store, run.knobs, run.seed, SimulatedRun.FAULTS_FOR);

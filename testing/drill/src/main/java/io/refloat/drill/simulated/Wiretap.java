@@ -7,6 +7,7 @@ import io.refloat.environment.Timeouts;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.DraftedOpens;
 import io.refloat.protocol.Network;
+import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.control.CommandRequest;
 import io.refloat.protocol.control.DeadLog;
 import io.refloat.protocol.control.FetchEditsReply;
@@ -16,6 +17,10 @@ import io.refloat.protocol.control.PrepareRequest;
 import io.refloat.protocol.control.RecordManifestRequest;
 import io.refloat.protocol.control.ShardCommand;
 import io.refloat.protocol.silence.SilenceReport;
+import io.refloat.protocol.wave.Notice;
+import io.refloat.protocol.wave.Recipient;
+import io.refloat.protocol.wave.WaveRequest;
+import io.refloat.protocol.waves.Notices;
 import io.refloat.server.manifest.CheckpointReader;
 import io.refloat.server.manifest.ManifestLocation;
 import io.refloat.shard.model.CorruptDataException;
@@ -34,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -50,12 +56,16 @@ final class Wiretap {
   private final Map<Long, CommandRequest> opensByEpoch = new HashMap<>();
   private final Set<SilenceReport> quickVerdicts = new HashSet<>();
   private final Set<Long> handovers = new HashSet<>();
+  private final Set<Long> closingCheckpoints = new HashSet<>();
   private String table = "";
   private Consumer<String> listener = _ -> {};
   private Consumer<List<String>> recoveryListener = _ -> {};
   private Consumer<String> manifestListener = _ -> {};
   private Runnable coldStartListener = () -> {};
+  private BiConsumer<Address, WaveRequest> waveListener = (_, _) -> {};
   private long coldStarts;
+
+  private record Call(Address to, Object request) {}
 
   private record Order(CompletableFuture<?> reply, long dueNanos) {}
 
@@ -73,7 +83,8 @@ final class Wiretap {
         0,
         0,
         quickVerdicts.size(),
-        handovers.size());
+        handovers.size(),
+        closingCheckpoints.size());
   }
 
   /** Whether the server has yet to answer an order to open shards that have bequests. */
@@ -104,6 +115,11 @@ final class Wiretap {
     coldStartListener = listener;
   }
 
+  /** Tells {@code listener} of each wave that leaves a coordinator, and of its relay. */
+  void onWave(BiConsumer<Address, WaveRequest> listener) {
+    waveListener = listener;
+  }
+
   private static long coldStartsIn(HeartbeatRequest beat) {
     return TimeSteps.coldStartsIn(beat.getClock().getSteps());
   }
@@ -113,18 +129,52 @@ final class Wiretap {
       @Override
       public <Q, R> CompletableFuture<R> call(
           Address to, MethodDescriptor<Q, R> method, Q request, Duration timeout) {
-        Object meant =
-            request instanceof CommandRequest order
-                ? spelledOut(drafts.find(order).orElse(order))
-                : request;
-        if (meant instanceof CommandRequest order) {
-          overhear(to, order);
+        List<Call> calls =
+            callsIn(to, request).map(it -> new Call(it.to(), meaningOf(it.request()))).toList();
+        for (Call call : calls) {
+          if (call.request() instanceof CommandRequest order) {
+            overhear(call.to(), order);
+          }
+        }
+        if (request instanceof WaveRequest wave && wave.getSharedCount() > 0) {
+          waveListener.accept(to, wave);
         }
         CompletableFuture<R> reply = network.call(to, method, request, timeout);
-        noteSent(node.host(), to, meant, reply);
+        calls.forEach(it -> noteSent(node.host(), it.to(), it.request(), reply));
         return reply;
       }
     };
+  }
+
+  /** A wave counts as its notices, but only when it leaves the coordinator with shared parts. */
+  private static Stream<Call> callsIn(Address to, Object request) {
+    if (!(request instanceof WaveRequest wave) || wave.getSharedCount() == 0) {
+      return Stream.of(new Call(to, request));
+    }
+    var calls = Stream.<Call>builder();
+    for (Recipient recipient : wave.getRecipientsList()) {
+      Address address =
+          recipient.getAddress().isEmpty() ? to : Address.parse(recipient.getAddress());
+      for (Notice notice : recipient.getNoticesList()) {
+        calls.add(new Call(address, requestIn(Notices.whole(notice, wave))));
+      }
+    }
+    return calls.build();
+  }
+
+  private static Object requestIn(Notice notice) {
+    return switch (notice.getKindCase()) {
+      case SILENCE -> notice.getSilence();
+      case PREPARE -> notice.getPrepare();
+      case COMMAND -> notice.getCommand();
+      case KIND_NOT_SET -> notice;
+    };
+  }
+
+  private Object meaningOf(Object request) {
+    return request instanceof CommandRequest order
+        ? spelledOut(drafts.find(order).orElse(order))
+        : request;
   }
 
   /** An inquiry counts as the open that it stands for, with that one's dead logs. */
@@ -140,6 +190,9 @@ final class Wiretap {
     for (DeadLog log : List.copyOf(logs)) {
       if (isHandover(log)) {
         handovers.add(log.getIncarnation());
+        logs.remove(log);
+      } else if (StorageLayout.isClosingCheckpoint(log.getIncarnation())) {
+        closingCheckpoints.add(log.getIncarnation());
         logs.remove(log);
       }
     }

@@ -2,10 +2,15 @@ package io.refloat.drill.stage;
 
 import io.refloat.client.OperationRequest;
 import io.refloat.drill.DrillRun;
+import io.refloat.drill.load.LoadPlan;
+import io.refloat.drill.load.RowStyle;
 import io.refloat.drill.load.Shares;
 import io.refloat.drill.load.Skew;
 import io.refloat.drill.load.Writers;
+import io.refloat.localcluster.Role;
+import io.refloat.localcluster.Tuning;
 import io.refloat.protocol.admin.ServerStatus;
+import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 
@@ -19,10 +24,15 @@ public final class DataAtRest {
   /** The first four are each well over all that follow, and three are too few for a compaction. */
   private static final List<Double> PARTS = List.of(0.62, 0.245, 0.09, 0.033, 0.004, 0.004, 0.004);
 
-  /**
-   * A shard then gets all of a fill at once, and flushes it as one file however short memory is.
-   */
-  private static final Writers SHARD_BY_SHARD = new Writers(32, 250, true);
+  /** A fill costs by its rows, and what is at rest by its bytes. So large fills have large rows. */
+  private static final int LARGEST_ROW_BYTES = 1_000;
+
+  /** On average. With fewer, the skew would leave many a shard without a file. */
+  private static final int FEWEST_ROWS_PER_SHARD = 16;
+
+  private static final int BATCH_ROWS = 1_000;
+  private static final int WRITERS_PER_SERVER = 3;
+  private static final int MOST_WRITERS = 128;
 
   private DataAtRest() {}
 
@@ -33,26 +43,57 @@ public final class DataAtRest {
     }
   }
 
+  /** Without this, servers would merge the files of any shard under some megabytes. */
+  public static Tuning keepingItsFiles(Tuning tuning, int mbPerServer) {
+    return mbPerServer == 0
+        ? tuning
+        : tuning.withArguments(
+            it -> it.role() == Role.SERVER, "--uncompacted-files=" + PARTS.size());
+  }
+
   /** All members call it together. The rows are spread unevenly over each server's shards. */
-  public static void build(DrillRun run, Session session, int mbPerServer, int rowBytes)
+  public static void build(
+      DrillRun run, Session session, List<ServerStatus> servers, int mbPerServer, LoadPlan load)
       throws InterruptedException {
     if (mbPerServer == 0) {
       return;
     }
     var random = new SplittableRandom(run.seed() ^ mbPerServer);
-    List<ServerStatus> servers = session.liveServers();
     List<Shares> shares =
         session.holdingsOf(servers).stream()
             .filter(holding -> !holding.shards().isEmpty())
             .map(holding -> Skew.LOG_NORMAL.over(holding.shards(), random))
             .toList();
-    double rowsEach = (double) ((long) mbPerServer << 20) / rowBytes;
+    // A shard then gets all of a fill at once, and flushes it as one file however short memory is.
+    int threads = Math.min(WRITERS_PER_SERVER * servers.size(), MOST_WRITERS);
+    var writers = new Writers(threads, BATCH_ROWS, Writers.Order.BY_KEY_IN_STRETCHES);
+    long shards = shares.stream().mapToLong(it -> it.ranges().size()).sum();
+    long fewestRows = Math.ceilDiv(FEWEST_ROWS_PER_SHARD * shards, shares.size());
     for (double part : PARTS) {
-      long rows = (long) Math.ceil(rowsEach * part);
-      run.step("putting %,d rows at rest on each of %d servers".formatted(rows, shares.size()));
-      session.load().fill(shares, rows, rowBytes, SHARD_BY_SHARD);
+      long bytes = (long) (((long) mbPerServer << 20) * part);
+      int rowBytes = rowBytes(load, bytes / fewestRows);
+      long rows = Math.max(bytes / rowBytes, fewestRows);
+      run.step(
+          "putting %,d rows of %d bytes at rest on each of %d servers"
+              .formatted(rows, rowBytes, shares.size()));
+      session.load().fill(shares, rows, rowBytes, writers);
+      long from = session.load().now();
       session.team().fromFirst("the flush", Long.class, () -> flush(session));
+      Duration took = Duration.ofNanos(session.load().now() - from);
+      run.step("flushed %,d shards, %,d a second".formatted(shards, Units.perSecond(shards, took)));
     }
+    long files =
+        session
+            .team()
+            .fromFirst("the files", Long.class, () -> session.admin().status().getFiles());
+    run.step("those shards have %.1f files each".formatted((double) files / shards));
+  }
+
+  private static int rowBytes(LoadPlan load, long most) {
+    int usual = load.bulkRowBytes();
+    return load.schema().rows() == RowStyle.METRICS
+        ? usual
+        : Math.clamp(most, usual, Math.max(usual, LARGEST_ROW_BYTES));
   }
 
   private static long flush(Session session) {

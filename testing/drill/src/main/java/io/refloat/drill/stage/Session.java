@@ -5,6 +5,7 @@ import io.refloat.client.ClientOptions;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.ShardInfo;
 import io.refloat.drill.DrillRun;
+import io.refloat.drill.clients.DrillClients;
 import io.refloat.drill.history.RowRange;
 import io.refloat.drill.load.Load;
 import io.refloat.drill.load.LoadPlan;
@@ -15,6 +16,7 @@ import io.refloat.protocol.Address;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.admin.ServerStatus;
+import io.refloat.protocol.sockets.FileDescriptors;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -32,7 +34,7 @@ import java.util.stream.Stream;
 public sealed class Session implements AutoCloseable permits Stage {
   /** Open-loop load keeps coming through a blackout, and all of it must be able to wait. */
   private static final ClientOptions CLIENT =
-      ClientOptions.DEFAULT.withMaxOutstandingBytes(Runtime.getRuntime().maxMemory() / 4);
+      DrillClients.OPTIONS.withMaxOutstandingBytes(Runtime.getRuntime().maxMemory() / 4);
 
   private static final Comparator<ServerStatus> BY_NAME =
       Comparator.comparingInt((ServerStatus server) -> server.getName().length())
@@ -75,6 +77,12 @@ public sealed class Session implements AutoCloseable permits Stage {
             .limit(plan.clients())
             .toList();
     idleClient = detour.apply(RefloatClient.connect(coordinators, CLIENT));
+    try {
+      requireDescriptors(plan.clients(), idleClient.admin().status().getServersCount());
+    } catch (RuntimeException e) {
+      Stream.concat(clients.stream(), Stream.of(idleClient)).forEach(RefloatClient::close);
+      throw e;
+    }
     run.step("creating a table of %,d shards".formatted(plan.shards()));
     table = team.fromFirst("the new table", String.class, () -> createTable(plan));
     LoadPlan named = plan.withTable(table).withHistoryFile(run.newHistoryFile(folder));
@@ -84,6 +92,20 @@ public sealed class Session implements AutoCloseable permits Stage {
       load.allowForTimeOff();
     }
     inspector = new Inspector(network, load::now);
+  }
+
+  /** Each client needs a connection to each node, and spares servers work with a second one. */
+  private void requireDescriptors(int clients, int servers) {
+    long least = (long) clients * (servers + coordinators.size());
+    long room = FileDescriptors.roomForConnections();
+    if (least > room) {
+      throw new IllegalStateException(
+          "%,d clients of %,d servers need %,d connections, and this process has room for %,d: raise `ulimit -n`, or use more processes"
+              .formatted(clients, servers, least, room));
+    }
+    if (least + (long) clients * servers > room) {
+      run.step("too few descriptors for all connections of patient writes, which will cost more");
+    }
   }
 
   private String createTable(LoadPlan plan) {

@@ -14,11 +14,10 @@ import java.util.Optional;
 /** One epoch of a shard on a stand-in, whose files are only names. Its holder guards it. */
 final class EmptyShard {
   /** As long as the file service's, with three copies on nodes named like "file-node-123". */
-  private static final ByteString LOCATOR = ByteString.copyFrom(new byte[84]);
-
-  private static final int MOST_FILES = 8;
+  static final ByteString LOCATOR = ByteString.copyFrom(new byte[84]);
 
   private final long id;
+  private final long table;
   private final long epoch;
   private final KeyRange range;
   private final List<SortedFile> files;
@@ -28,6 +27,7 @@ final class EmptyShard {
 
   EmptyShard(ShardCommand open) {
     id = open.getShardId();
+    table = open.getOpen().getTableId();
     epoch = open.getEpoch();
     range = open.getOpen().getRange();
     files = new ArrayList<>(open.getOpen().getFilesList());
@@ -37,18 +37,33 @@ final class EmptyShard {
     return id;
   }
 
+  KeyRange range() {
+    return range;
+  }
+
+  /** Sorted, with a file as often as it is referred to. */
+  List<String> paths() {
+    return files.stream().map(SortedFile::getPath).sorted().toList();
+  }
+
   /** About what a shard has at Tidewell, give or take. */
   ShardLoad load() {
     int share = 1 + (int) (id % 3);
     return ShardLoad.newBuilder()
         .setShardId(id)
+        .setTableId(table)
         .setRequestsPerSecond(4 * share)
         .setUnflushedBytes(share * (5L << 19))
         .build();
   }
 
-  /** New files, which replace the others if there are many. Empty while its last is unanswered. */
-  Optional<FileChange> nextReport(int newFiles) {
+  /** Those that have been reported, or none while a report is unanswered. */
+  List<String> settledPaths() {
+    return reporting ? List.of() : files.stream().map(SortedFile::getPath).toList();
+  }
+
+  /** New files, which replace some if there are many. Empty while its last is unanswered. */
+  Optional<FileChange> nextReport(int newFiles, StandInFiles habit) {
     if (reporting) {
       return Optional.empty();
     }
@@ -61,9 +76,11 @@ final class EmptyShard {
             .setNumber(reports)
             .setFlushedThrough(reports)
             .setInheritanceFlushed(true);
-    if (files.size() >= MOST_FILES) {
-      change.addAllRemoved(files);
-      files.clear();
+    if (files.size() >= habit.compactAt()) {
+      List<SortedFile> newest =
+          files.subList(Math.max(files.size() - habit.compacted(), 0), files.size());
+      change.addAllRemoved(newest);
+      newest.clear();
     }
     for (int i = 0; i < newFiles; i++) {
       files.add(

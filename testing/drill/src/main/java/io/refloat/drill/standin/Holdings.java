@@ -10,10 +10,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /** The shards of one incarnation of a stand-in. For any thread. */
 public final class Holdings {
   private final long incarnation;
+  private final StandInFiles habit;
 
   /** By epoch, and the one that has gone longest without a report first. */
   private final LinkedHashMap<Long, EmptyShard> shards = new LinkedHashMap<>();
@@ -22,7 +24,8 @@ public final class Holdings {
   private int inherited;
   private long lastInheritedMicros;
 
-  Holdings(long incarnation) {
+  Holdings(long incarnation, StandInFiles habit) {
+    this.habit = habit;
     this.incarnation = incarnation;
   }
 
@@ -43,6 +46,23 @@ public final class Holdings {
   /** When, by the wall clock, the last of those commands arrived. */
   public synchronized long lastInheritedMicros() {
     return lastInheritedMicros;
+  }
+
+  /** The files of its shards that no report is about to change. */
+  public synchronized List<String> settledPaths() {
+    return shards.values().stream().flatMap(shard -> shard.settledPaths().stream()).toList();
+  }
+
+  /** Each can tell its files later, even once it has been closed. */
+  synchronized List<TableFiles.Shard> watch(Set<Long> ids) {
+    return shards.values().stream()
+        .filter(it -> ids.contains(it.id()))
+        .map(it -> new TableFiles.Shard(it.range(), () -> pathsOf(it)))
+        .toList();
+  }
+
+  private synchronized List<String> pathsOf(EmptyShard shard) {
+    return shard.paths();
   }
 
   synchronized boolean hosts(long shard, long epoch) {
@@ -81,7 +101,7 @@ public final class Holdings {
         .filter(command -> command.hasFlush() || command.hasClose())
         .map(command -> shards.get(command.getEpoch()))
         .filter(Objects::nonNull)
-        .flatMap(shard -> shard.nextReport(1).stream())
+        .flatMap(shard -> shard.nextReport(1, habit).stream())
         .toList();
   }
 
@@ -90,7 +110,7 @@ public final class Holdings {
     for (int left = Math.min(most, shards.size()); left > 0; left--) {
       Map.Entry<Long, EmptyShard> next = shards.firstEntry();
       shards.putLast(next.getKey(), next.getValue());
-      next.getValue().nextReport(files).ifPresent(changes::add);
+      next.getValue().nextReport(files, habit).ifPresent(changes::add);
     }
     return changes;
   }

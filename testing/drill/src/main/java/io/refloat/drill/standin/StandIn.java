@@ -9,6 +9,8 @@ import io.refloat.protocol.DraftedOpens;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.Routes;
+import io.refloat.protocol.StorageLayout;
+import io.refloat.protocol.backup.BackupsGrpc;
 import io.refloat.protocol.control.AttendReply;
 import io.refloat.protocol.control.AttendRequest;
 import io.refloat.protocol.control.CommandReply;
@@ -22,9 +24,11 @@ import io.refloat.protocol.control.ManifestPlace;
 import io.refloat.protocol.control.MembershipGrpc;
 import io.refloat.protocol.control.RecordFilesRequest;
 import io.refloat.protocol.control.RecordManifestRequest;
+import io.refloat.protocol.control.SortedFile;
 import io.refloat.protocol.probes.ProbePort;
 import io.refloat.protocol.silence.SilenceGrpc;
 import io.refloat.protocol.silence.SilenceReportReply;
+import io.refloat.protocol.waves.WaveService;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -51,7 +55,9 @@ public final class StandIn implements AutoCloseable {
   private final ActiveCoordinator coordinator;
   private final Network.Listener listener;
   private final AtomicInteger evictions = new AtomicInteger();
-  private volatile Holdings holdings = new Holdings(0);
+  private final StandInFiles files;
+  private volatile Holdings holdings;
+  private volatile boolean flushing;
   private volatile boolean silent;
   private volatile Optional<ProbePort> echoes;
 
@@ -67,7 +73,16 @@ public final class StandIn implements AutoCloseable {
   }
 
   /** It listens at once, and does nothing more until it {@linkplain #join joins}. */
-  StandIn(String name, String rack, Manner manner, Network network, ActiveCoordinator coordinator) {
+  StandIn(
+      String name,
+      String rack,
+      Manner manner,
+      StandInFiles files,
+      CallCounts calls,
+      Network network,
+      ActiveCoordinator coordinator) {
+    this.files = files;
+    this.holdings = new Holdings(0, files);
     this.name = name;
     this.rack = rack;
     this.manner = manner;
@@ -80,7 +95,9 @@ public final class StandIn implements AutoCloseable {
             .add(
                 SilenceGrpc.getReportMethod(),
                 _ -> answer(SilenceReportReply.getDefaultInstance()));
-    listener = network.listen(new Address("127.0.0.1", 0), routes);
+    routes.add(BackupsGrpc.getCopyFilesMethod(), new StandInCopier(files)::copy);
+    WaveService.addTo(routes, network, environment, Timeouts.DEFAULT);
+    listener = network.listen(new Address("127.0.0.1", 0), calls.around(routes));
     echoes = network instanceof GrpcNetwork own ? own.probePort() : Optional.empty();
   }
 
@@ -104,7 +121,7 @@ public final class StandIn implements AutoCloseable {
 
   /** Begins a new incarnation with nothing, as a process does that has just started. */
   public CompletableFuture<Void> join() {
-    holdings = new Holdings(0);
+    holdings = new Holdings(0, files);
     if (silent) {
       echoes = echoes.map(_ -> echoAgain());
     }
@@ -119,9 +136,9 @@ public final class StandIn implements AutoCloseable {
     return ask(MembershipGrpc.getJoinMethod(), request)
         .thenAccept(
             reply -> {
-              var fresh = new Holdings(reply.getIncarnation());
+              var fresh = new Holdings(reply.getIncarnation(), files);
               holdings = fresh;
-              beat(fresh, 1);
+              beat(fresh, 1 + environment.random().nextInt(BEATS_PER_REPORT));
             });
   }
 
@@ -139,6 +156,11 @@ public final class StandIn implements AutoCloseable {
     }
   }
 
+  /** Whether a busy one also flushes a shard every 5 s, as one of Tidewell's does. */
+  void setFlushing(boolean on) {
+    flushing = on;
+  }
+
   /** Reports new files for up to {@code most} shards in one call, and counts those recorded. */
   CompletableFuture<Long> report(int most, int files) {
     Holdings now = holdings;
@@ -153,7 +175,16 @@ public final class StandIn implements AutoCloseable {
 
   private CompletableFuture<Long> report(Holdings of, List<FileChange> changes) {
     var request = RecordFilesRequest.newBuilder().setIncarnation(of.incarnation());
-    return ask(MembershipGrpc.getRecordFilesMethod(), request.addAllChanges(changes).build())
+    List<String> added =
+        changes.stream()
+            .flatMap(it -> it.getAddedList().stream())
+            .map(SortedFile::getPath)
+            .toList();
+    return files
+        .commit()
+        .apply(added)
+        .thenCompose(
+            _ -> ask(MembershipGrpc.getRecordFilesMethod(), request.addAllChanges(changes).build()))
         .thenApply(
             reply -> {
               of.reported(changes);
@@ -169,6 +200,9 @@ public final class StandIn implements AutoCloseable {
     if (manner == Manner.BUSY && number % BEATS_PER_REPORT == 0) {
       request.addAllLoads(of.loads());
       reportManifest(of, number / BEATS_PER_REPORT);
+      if (flushing) {
+        report(of, of.nextReports(1, 1));
+      }
     }
     coordinator
         .call(MembershipGrpc.getHeartbeatMethod(), request.build(), HEARTBEAT_TIMEOUT)
@@ -191,8 +225,11 @@ public final class StandIn implements AutoCloseable {
     var request =
         RecordManifestRequest.newBuilder()
             .setIncarnation(of.incarnation())
-            .setManifest(ManifestPlace.newBuilder().setFile(file));
-    ask(MembershipGrpc.getRecordManifestMethod(), request.build());
+            .setManifest(ManifestPlace.newBuilder().setFile(file).setLocator(EmptyShard.LOCATOR));
+    files
+        .commit()
+        .apply(List.of(StorageLayout.aheadFile(of.incarnation(), file)))
+        .thenCompose(_ -> ask(MembershipGrpc.getRecordManifestMethod(), request.build()));
   }
 
   private CompletableFuture<AttendReply> attend(AttendRequest request) {

@@ -17,8 +17,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 
 /** A cluster's worth of stand-ins, each with a port of its own. For any thread. */
 public final class StandIns implements AutoCloseable {
@@ -33,6 +35,8 @@ public final class StandIns implements AutoCloseable {
   private final Map<String, StandIn> byName = new HashMap<>();
   private final List<Network> ownNetworks = new ArrayList<>();
 
+  private final CallCounts calls = new CallCounts();
+
   private StandIns() {}
 
   /** Quiet ones, which share their connections to the coordinators and their search. */
@@ -40,25 +44,43 @@ public final class StandIns implements AutoCloseable {
     var standIns = new StandIns();
     var active = new ActiveCoordinator(coordinators, network, Environment.system());
     for (int i = 0; i < count; i++) {
-      standIns.add(Manner.QUIET, network, active);
+      standIns.add(Manner.QUIET, StandInFiles.ONLY_NAMES, network, active);
     }
     return standIns;
   }
 
   /** Busy ones that share nothing, so that coordinators meet what they would in a real cluster. */
-  public static StandIns apart(int count, List<Address> coordinators) {
+  public static StandIns apart(int count, List<Address> coordinators, StandInFiles files) {
     var standIns = new StandIns();
     for (int i = 0; i < count; i++) {
       var network = new GrpcNetwork();
       standIns.ownNetworks.add(network);
       standIns.add(
-          Manner.BUSY, network, new ActiveCoordinator(coordinators, network, Environment.system()));
+          Manner.BUSY,
+          files,
+          network,
+          new ActiveCoordinator(coordinators, network, Environment.system()));
     }
     return standIns;
   }
 
   public List<StandIn> all() {
     return Collections.unmodifiableList(all);
+  }
+
+  /** The rack of the server or file node with that number, from 0. */
+  public static String rackOf(int number) {
+    return "rack-" + (number % RACKS + 1);
+  }
+
+  /** Those that all of them get. */
+  public CallCounts calls() {
+    return calls;
+  }
+
+  /** Whether each busy one flushes a shard every 5 s, as Tidewell's servers do. */
+  public void setFlushing(boolean on) {
+    all.forEach(standIn -> standIn.setFlushing(on));
   }
 
   /** Returns when all have joined. They are live once their first heartbeats have been heard. */
@@ -111,6 +133,12 @@ public final class StandIns implements AutoCloseable {
                 .formatted(due, map.size(), openShards(), served));
   }
 
+  /** The files of those shards as the stand-ins know them, now and until they are closed. */
+  public TableFiles filesOf(List<ShardInfo> map) {
+    Set<Long> ids = map.stream().map(ShardInfo::id).collect(Collectors.toSet());
+    return new TableFiles(all.stream().flatMap(it -> it.holdings().watch(ids).stream()).toList());
+  }
+
   /** How often any was told, while not silent, that it had been declared dead. */
   public int evictions() {
     return all.stream().mapToInt(StandIn::evictions).sum();
@@ -126,10 +154,11 @@ public final class StandIns implements AutoCloseable {
     ownNetworks.forEach(Network::close);
   }
 
-  private void add(Manner manner, Network network, ActiveCoordinator coordinator) {
+  private void add(
+      Manner manner, StandInFiles files, Network network, ActiveCoordinator coordinator) {
     String name = "stand-in-" + (all.size() + 1);
-    String rack = "rack-" + (all.size() % RACKS + 1);
-    all.add(new StandIn(name, rack, manner, network, coordinator));
+    String rack = rackOf(all.size());
+    all.add(new StandIn(name, rack, manner, files, calls, network, coordinator));
     byName.put(name, all.getLast());
   }
 

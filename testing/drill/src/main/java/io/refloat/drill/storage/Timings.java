@@ -2,6 +2,7 @@ package io.refloat.drill.storage;
 
 import io.refloat.drill.WaitTimes;
 import io.refloat.drill.storage.workload.Stopwatch;
+import io.refloat.storage.StoragePath;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -58,7 +59,7 @@ final class Timings implements Stopwatch {
   }
 
   @Override
-  public void fence(long startNanos, long endNanos) {
+  public void fence(StoragePath log, long startNanos, long endNanos) {
     tallies(startNanos, endNanos).forEach(waits -> waits.fences().record(startNanos, endNanos));
   }
 

@@ -2,11 +2,11 @@ package io.refloat.drill.witness;
 
 import static io.refloat.drill.stage.Units.seconds;
 
-import io.refloat.client.ClientOptions;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.ShardInfo;
 import io.refloat.drill.Drill;
 import io.refloat.drill.DrillRun;
+import io.refloat.drill.clients.DrillClients;
 import io.refloat.drill.history.Outage;
 import io.refloat.drill.history.RowRange;
 import io.refloat.drill.history.TableCall;
@@ -55,7 +55,7 @@ public record WitnessDrill(
     Path history = run.newHistoryFile(Path.of(System.getProperty("java.io.tmpdir")));
     LoadPlan plan =
         LoadPlan.of(run.seed(), shards, writesPerSecond).withWritesPerRead(3).withNewTableName();
-    try (var client = RefloatClient.connect(coordinators, ClientOptions.DEFAULT);
+    try (var client = RefloatClient.connect(coordinators, DrillClients.OPTIONS);
         var network = new GrpcNetwork();
         var detour = new GatewayDetour(gateways);
         var load =

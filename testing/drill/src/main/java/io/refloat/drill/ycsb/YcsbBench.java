@@ -1,13 +1,13 @@
 package io.refloat.drill.ycsb;
 
 import com.google.protobuf.ByteString;
-import io.refloat.client.ClientOptions;
 import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
 import io.refloat.drill.Drill;
 import io.refloat.drill.Drill.Findings;
 import io.refloat.drill.DrillRun;
+import io.refloat.drill.clients.DrillClients;
 import io.refloat.drill.stage.CpuTime;
 import io.refloat.environment.AddOns;
 import io.refloat.localcluster.ClusterShape;
@@ -110,7 +110,7 @@ public final class YcsbBench implements Drill {
     List<Address> coordinators =
         plan.coordinators().orElseGet(() -> local.orElseThrow().layout().coordinators());
     String table = "ycsb-" + run.seed();
-    try (var client = RefloatClient.connect(coordinators, ClientOptions.DEFAULT)) {
+    try (var client = RefloatClient.connect(coordinators, DrillClients.OPTIONS)) {
       int shards = SHARDS_PER_SERVER * Math.max(client.admin().status().getServersCount(), 1);
       client
           .admin()

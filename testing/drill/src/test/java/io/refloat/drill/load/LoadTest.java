@@ -2,6 +2,7 @@ package io.refloat.drill.load;
 
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
+import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -20,12 +21,14 @@ import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class LoadTest {
   private static final int SHARDS = 6;
@@ -58,9 +61,23 @@ class LoadTest {
     void run(Rig rig) throws InterruptedException;
   }
 
-  @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3, 19, 47, 61, 208})
-  void aRightStorePassesThroughBadWeatherAndUnknownOutcomes(long seed) {
+  /**
+   * Each lost message holds up a stream of operations for a whole timeout. So one run completes
+   * from 5 to 100 of them by luck, and only their mean, of about 50, says how well they get
+   * through.
+   */
+  @Test
+  void aRightStorePassesThroughBadWeatherAndUnknownOutcomes() {
+    LongSummaryStatistics completed =
+        LongStream.of(1, 2, 3, 19, 47, 61, 208)
+            .map(LoadTest::operationsCompletedInBadWeather)
+            .summaryStatistics();
+    assertThat(completed.getMin()).isPositive();
+    assertThat(completed.getAverage()).isGreaterThan(30);
+  }
+
+  private static long operationsCompletedInBadWeather(long seed) {
+    var completed = new AtomicLong();
     run(
         seed,
         null,
@@ -77,7 +94,7 @@ class LoadTest {
           LoadReport report = rig.load.verify();
           assertThat(report.violations()).isEmpty();
           assertThat(report.acknowledgedWrites()).isGreaterThan(3_000);
-          assertThat(report.operationsThat(Ending.COMPLETED)).isGreaterThan(10);
+          completed.set(report.operationsThat(Ending.COMPLETED));
           assertThat(
                   report
                       .latencies(
@@ -87,6 +104,7 @@ class LoadTest {
                       .count())
               .isPositive();
         });
+    return completed.get();
   }
 
   @ParameterizedTest
@@ -184,6 +202,25 @@ class LoadTest {
           assertThat(report.bystanders(ranges, blackouts.getFirst().window()).count()).isZero();
           assertThat(report.latencies(it -> it.kind().writes()).count())
               .isBetween(12_000L, 13_800L);
+        });
+  }
+
+  @Test
+  void aCanaryThatFailsForAnythingButOverloadOrFullDisksIsNotSentAgain() {
+    run(
+        1,
+        null,
+        ofSeconds(2),
+        rig -> {
+          Canaries canaries = rig.load.plantCanaries(rig.ranges().subList(0, 1));
+          rig.store.pause();
+          rig.simulation.driver().after(ofSeconds(10), rig.store::resume);
+          canaries.awaitBack();
+
+          assertThat(rig.load.progress().broken())
+              .as("of its get, its scan and its write")
+              .extracting(Violation::summary)
+              .containsExactlyElementsOf(nCopies(3, "a shard did not come back"));
         });
   }
 

@@ -2,8 +2,8 @@ package io.refloat.drill.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.refloat.client.ClientOptions;
 import io.refloat.client.RefloatClient;
+import io.refloat.drill.clients.DrillClients;
 import io.refloat.drill.history.RowRange;
 import io.refloat.drill.history.Violation;
 import io.refloat.simulation.SimulatedNode;
@@ -39,7 +39,7 @@ class MetricsRowsTest {
           try (var client =
                   RefloatClient.connect(
                       List.of(ToyStore.COORDINATOR),
-                      ClientOptions.DEFAULT,
+                      DrillClients.OPTIONS,
                       driver.network(),
                       driver);
               Load load = Load.create(driver, client, plan)) {

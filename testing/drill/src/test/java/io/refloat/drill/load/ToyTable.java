@@ -113,7 +113,13 @@ final class ToyTable {
       }
       case DELETE_COLUMN -> cells.removeIf(in(mutation.getDeleteColumn()));
       case DELETE_FAMILY -> cells.removeIf(it -> it.getFamily().equals(mutation.getDeleteFamily()));
-      case PUT_NEWEST, READ_TIMESTAMP, DELETE_TIMES, DELETE_NEWEST, APPEND, READ_VALUE ->
+      case PUT_NEWEST,
+          READ_TIMESTAMP,
+          DELETE_TIMES,
+          DELETE_NEWEST,
+          APPEND,
+          READ_VALUE,
+          READ_PICKED_TIME ->
           throw new AssertionError("no load sends " + mutation);
       case DELETE_ROW, KIND_NOT_SET -> cells.clear();
     }

@@ -10,8 +10,7 @@ import io.refloat.client.RowChange;
 import io.refloat.client.Table;
 import io.refloat.drill.simulated.Machines.Machine;
 import io.refloat.drill.simulated.Machines.Storage;
-import io.refloat.drill.simulated.RunningTimeTest.Cluster;
-import io.refloat.drill.simulated.RunningTimeTest.Script;
+import io.refloat.drill.simulated.TimedCluster.Script;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
 import java.time.Duration;
@@ -247,6 +246,7 @@ class AnchoredClocksTest {
 
   private static void run(int machines, Storage storage, Script script) {
     Simulation.run(
-        1, it -> script.run(new Cluster(it, new Machines(it, machines, storage), ofMinutes(5))));
+        1,
+        it -> script.run(new TimedCluster(it, new Machines(it, machines, storage), ofMinutes(5))));
   }
 }

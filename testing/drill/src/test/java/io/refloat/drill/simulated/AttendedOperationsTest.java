@@ -8,11 +8,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.refloat.client.Admin;
-import io.refloat.client.ClientOptions;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.RowChange;
 import io.refloat.client.Table;
+import io.refloat.drill.clients.DrillClients;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.storage.memory.Faults;
 import java.time.Duration;
@@ -245,7 +245,7 @@ class AttendedOperationsTest {
       node = cluster.simulation.node("gateway");
       client =
           RefloatClient.connect(
-              List.of(PlainCluster.COORDINATOR), ClientOptions.DEFAULT, node.network(), node);
+              List.of(PlainCluster.COORDINATOR), DrillClients.OPTIONS, node.network(), node);
     }
 
     void truncateWithin(Duration deadline) {

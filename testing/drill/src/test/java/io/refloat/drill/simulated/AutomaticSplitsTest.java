@@ -9,9 +9,11 @@ import io.refloat.client.Table;
 import io.refloat.coordinator.balancing.BalancerSettings;
 import io.refloat.protocol.admin.Operation;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -76,6 +78,45 @@ class AutomaticSplitsTest {
         cluster -> {
           Table table = cluster.create("t", 1);
           write(cluster, table, count -> count % 10 == 0 ? key(count % 1_000) : key(500));
+          write(cluster, table, count -> key(1_000 + count));
+
+          assertThat(startsOf(cluster)).hasSize(1);
+        });
+  }
+
+  /** With the shipped rounds. Eight servers, and a hundredth of the real rates. */
+  @Test
+  void aShardWithEightServersLoadIsSpreadWithinHalfAMinute() {
+    BalancerSettings usual = BalancerSettings.DEFAULT;
+    PlainCluster.run(
+        new BalancerSettings(Set.of(), usual.round(), usual.splitBytes(), 20, usual.mergeAfter()),
+        cluster -> {
+          IntStream.rangeClosed(4, 8).forEach(it -> cluster.startServer("s" + it, cluster.storage));
+          cluster.await("all have joined", () -> cluster.liveServers().size() == 8);
+          Table table = cluster.create("t", 8);
+          var random = new Random(1);
+
+          var writes = new ArrayList<CompletableFuture<?>>();
+          for (int count = 0; count < 200 * 20; count++) {
+            writes.add(
+                table.writeAsync(RowChange.of(key(random.nextInt(1_000))).put("f", "q", "v")));
+            cluster.sleep(Duration.ofMillis(5));
+          }
+
+          writes.forEach(CompletableFuture::join);
+          var shards = cluster.client.admin().shards("t");
+          assertThat(shards).hasSize(15);
+          assertThat(shards.subList(7, 15)).extracting(it -> it.server()).doesNotHaveDuplicates();
+        });
+  }
+
+  @Test
+  void butNotIfItsLoadIsOnOneRowOrOnKeysThatOnlyRise() {
+    PlainCluster.run(
+        new BalancerSettings(Set.of(), HASTY.round(), HASTY.splitBytes(), 5, HASTY.mergeAfter()),
+        cluster -> {
+          Table table = cluster.create("t", 1);
+          write(cluster, table, _ -> key(500));
           write(cluster, table, count -> key(1_000 + count));
 
           assertThat(startsOf(cluster)).hasSize(1);

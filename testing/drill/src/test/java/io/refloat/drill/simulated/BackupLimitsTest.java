@@ -147,6 +147,32 @@ class BackupLimitsTest {
   }
 
   @Test
+  void aBackupWaitsForItsSnapshotsManifestAsItDoesForAFile() {
+    PlainCluster.run(
+        cluster -> {
+          Admin admin = fill(cluster, "t", 3, 90, 100_000);
+          List<Long> ahead =
+              Stream.of("w", "x", "y", "z")
+                  .map(it -> createBackup("t", it, where.toString()).withCopyRate(16 << 10))
+                  .map(admin::submit)
+                  .toList();
+          long queued = admin.submit(backUp());
+          cluster.sleep(Duration.ofSeconds(3));
+
+          cluster.coordinatorFaults =
+              Faults.on(
+                  Faults.Call.READ_FILE,
+                  StorageLayout.SNAPSHOT_MANIFESTS,
+                  new Faults.Fate.Refuse());
+          ahead.forEach(admin::cancel);
+          cluster.sleep(Duration.ofSeconds(5));
+          cluster.coordinatorFaults = Faults.NONE;
+
+          assertThat(admin.await(queued).getState()).isEqualTo(Operation.State.COMPLETED);
+        });
+  }
+
+  @Test
   void twoRestoresAreNotPromisedTheSameRoom() {
     PlainCluster.run(
         cluster -> {

@@ -18,6 +18,7 @@ import io.refloat.client.RefloatException;
 import io.refloat.client.Row;
 import io.refloat.client.RowChange;
 import io.refloat.client.Scan;
+import io.refloat.drill.clients.DrillClients;
 import io.refloat.drill.stage.Session;
 import io.refloat.protocol.Limits;
 import io.refloat.protocol.Network;
@@ -273,7 +274,7 @@ class BulkLoadTest extends SnapshotTestCase {
               () ->
                   RefloatClient.connect(
                           List.of(PlainCluster.COORDINATOR),
-                          ClientOptions.DEFAULT,
+                          DrillClients.OPTIONS,
                           node.network(),
                           node)
                       .beginBulkLoad("t")

@@ -21,7 +21,6 @@ import io.refloat.client.RowChange;
 import io.refloat.client.Scan;
 import io.refloat.client.Table;
 import io.refloat.drill.stage.Session;
-import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.admin.Operation;
 import io.refloat.storage.memory.Faults;
 import java.time.Duration;
@@ -139,10 +138,10 @@ class BusyShardsTest extends SnapshotTestCase {
     return most.get();
   }
 
-  @Test
-  @KnownBug(id = "RV4", failsWith = "[the longest wait]")
-  void soDoThoseWithTooMuchToHandOver() {
-    assertBriefPause("range delete", "v".repeat(20_000));
+  @ParameterizedTest
+  @ValueSource(strings = {"range delete", "restore", "load"})
+  void soDoThoseWithTooMuchToHandOver(String kind) {
+    assertBriefPause(kind, "v".repeat(20_000));
   }
 
   private static void assertBriefPause(String kind, String value) {
@@ -179,8 +178,9 @@ class BusyShardsTest extends SnapshotTestCase {
         });
   }
 
-  @Test
-  void theLastEditsGoWithTheirRangeAndReturnWithIt() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theLastEditsGoWithTheirRangeAndReturnWithIt(boolean areMany) {
     run(
         it -> {
           it.delayFiles(Duration.ofSeconds(2));
@@ -188,6 +188,7 @@ class BusyShardsTest extends SnapshotTestCase {
           it.cluster().sleep(Duration.ofSeconds(1));
           List.of("2", "5", "6").forEach(row -> it.put("t", row));
           it.table("t").write(RowChange.of("4").deleteRow());
+          writeTooMuchToHandOver(it, areMany);
           it.cluster().await("the delete ends", () -> Admin.hasEnded(it.admin().operation(id)));
           assertThat(it.files()).as("only the first flush has written one").hasSize(1);
           assertThat(it.rows("t")).containsExactly("1", "2", "6", "7", "9", "c");
@@ -293,7 +294,6 @@ class BusyShardsTest extends SnapshotTestCase {
   }
 
   @Test
-  @KnownBug(id = "RV4", failsWith = "[the pause]")
   void andForThoseOfAFurtherTruncation() {
     run(
         it -> {
@@ -326,13 +326,22 @@ class BusyShardsTest extends SnapshotTestCase {
     return session.cluster().simulation.elapsed().minus(flushed);
   }
 
-  @Test
-  void theLastEditsComeBeforeALoad() {
+  /** It changes no row's existence. */
+  private static void writeTooMuchToHandOver(Session session, boolean isWanted) {
+    if (isWanted) {
+      session.table("t").write(RowChange.of("1").put("f", "large", "v".repeat(200_000)));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theLastEditsComeBeforeALoad(boolean areMany) {
     run(
         it -> {
           it.delayFiles(Duration.ofSeconds(2));
           var ended = inBackground(it, () -> load(it, "t", "1", "2", "3"));
           it.cluster().sleep(Duration.ofSeconds(3));
+          writeTooMuchToHandOver(it, areMany);
           it.table("t").write(RowChange.of("1").deleteRow());
           it.table("t").write(RowChange.of("2").put("f", Q, 5_000, copyFromUtf8("earlier")));
           it.table("t").write(RowChange.of("4").deleteRow());

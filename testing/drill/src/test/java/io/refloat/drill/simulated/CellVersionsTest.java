@@ -237,10 +237,13 @@ class CellVersionsTest {
                   () -> cells(table, ALL.inMillis()),
                   () -> table.scan(Scan.all().select(ALL.inRowsPassing(IS_V))).firstPage());
           requests.forEach(it -> assertRefused(it, "needs cluster version 11"));
+          Runnable stamp = () -> table.write(RowChange.of(ROW).readPickedTime());
+          assertRefused(stamp, "needs cluster version 12");
 
           client.admin().finalizeUpgrade();
 
           requests.forEach(Runnable::run);
+          stamp.run();
         });
   }
 

@@ -9,8 +9,7 @@ import io.refloat.client.RowChange;
 import io.refloat.client.Table;
 import io.refloat.drill.simulated.Machines.Machine;
 import io.refloat.drill.simulated.Machines.Storage;
-import io.refloat.drill.simulated.RunningTimeTest.Cluster;
-import io.refloat.drill.simulated.RunningTimeTest.Script;
+import io.refloat.drill.simulated.TimedCluster.Script;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
 import io.refloat.storage.memory.Faults.Fate;
@@ -76,7 +75,7 @@ class ClocksOfRequestsTest {
       Simulation.run(
           1,
           simulation -> {
-            var cluster = new Cluster(simulation, new Machines(simulation, 5, storage), age);
+            var cluster = new TimedCluster(simulation, new Machines(simulation, 5, storage), age);
             List<Machine> host = cluster.machines.all.subList(2, 4);
             cluster.moveTo(host.getFirst());
             SimulatedNode client = simulation.node("client");
@@ -100,7 +99,7 @@ class ClocksOfRequestsTest {
     Simulation.run(
         1,
         simulation -> {
-          var cluster = new Cluster(simulation, new Machines(simulation, 3), Duration.ZERO);
+          var cluster = new TimedCluster(simulation, new Machines(simulation, 3), Duration.ZERO);
           Machine owner = cluster.machines.all.getLast();
           cluster.moveTo(owner);
           SimulatedNode client = simulation.node(owner.toString());
@@ -184,7 +183,7 @@ class ClocksOfRequestsTest {
         });
   }
 
-  private static long millisBehind(Cluster cluster, Table table) {
+  private static long millisBehind(TimedCluster cluster, Table table) {
     long sent = cluster.simulation.driver().wallMicros();
     table.write(RowChange.of("r").put("f", "q", "v"));
     return table
@@ -193,12 +192,14 @@ class ClocksOfRequestsTest {
         .orElse(Long.MAX_VALUE);
   }
 
-  private static double waits(Cluster cluster) {
+  private static double waits(TimedCluster cluster) {
     return cluster.ownerOfTheTable().metrics().value("refloat_time_confirmation_waits_total");
   }
 
   private static void run(Duration age, Script script) {
     Simulation.run(
-        1, it -> script.run(new Cluster(it, new Machines(it, 3, Storage.ON_OTHER_MACHINES), age)));
+        1,
+        it ->
+            script.run(new TimedCluster(it, new Machines(it, 3, Storage.ON_OTHER_MACHINES), age)));
   }
 }

@@ -8,8 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.refloat.drill.simulated.Machines.Machine;
 import io.refloat.drill.simulated.Machines.Storage;
-import io.refloat.drill.simulated.RunningTimeTest.Cluster;
-import io.refloat.drill.simulated.RunningTimeTest.Script;
+import io.refloat.drill.simulated.TimedCluster.Script;
 import io.refloat.environment.clock.ClockLimits;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.clock.ClientClocksGrpc;
@@ -109,7 +108,7 @@ class FalseClocksTest {
   }
 
   /** Pauses the other machines meanwhile. Returns the server's process. */
-  private static long showAStoppedClockWhileAlone(Cluster cluster, long process)
+  private static long showAStoppedClockWhileAlone(TimedCluster cluster, long process)
       throws InterruptedException {
     Machine first = cluster.machines.all.getFirst();
     var others =
@@ -124,7 +123,7 @@ class FalseClocksTest {
   }
 
   private static CompletableFuture<NodeReading> compare(
-      Cluster cluster, long client, long process, long reading, long shown) {
+      TimedCluster cluster, long client, long process, long reading, long shown) {
     var request =
         CompareRequest.newBuilder()
             .setClient(client)
@@ -143,7 +142,7 @@ class FalseClocksTest {
     Simulation.run(
         1,
         it -> {
-          var cluster = new Cluster(it, new Machines(it, machines, storage), age);
+          var cluster = new TimedCluster(it, new Machines(it, machines, storage), age);
           if (!cluster.ownerOfTheTable().host().equals(SERVER.host())) {
             cluster.moveTo(cluster.machines.all.getFirst());
           }

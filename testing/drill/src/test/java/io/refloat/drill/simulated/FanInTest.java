@@ -3,11 +3,12 @@ package io.refloat.drill.simulated;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.MethodDescriptor;
-import io.refloat.client.ClientOptions;
 import io.refloat.client.RefloatClient;
+import io.refloat.drill.clients.DrillClients;
 import io.refloat.drill.load.Load;
 import io.refloat.drill.load.LoadPlan;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.Beat;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.Routes;
 import io.refloat.protocol.control.HostingGrpc;
@@ -24,13 +25,16 @@ import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Enough load from several clients that servers keep a beat, which the usual seeds never reach. */
+/** Enough load from several clients to fill every beat, which the usual seeds never reach. */
 class FanInTest {
   private static final int SERVERS = 12;
   private static final int WRITES_PER_SECOND = 75_000;
   private static final Duration SETTLING = Duration.ofMillis(450);
   private static final Duration COUNTING = Duration.ofMillis(300);
-  private static final long BEATS = 10;
+
+  /** A shorter beat must not raise the limits unnoticed. */
+  private static final long BEATS = Math.min(COUNTING.dividedBy(Beat.USUAL), 30);
+
   private static final Duration PATIENCE = Duration.ofSeconds(70);
   private static final Knobs SHIPPED =
       new Knobs(
@@ -80,8 +84,7 @@ class FanInTest {
     List<RefloatClient> clients =
         Stream.generate(
                 () ->
-                    RefloatClient.connect(
-                        store.addresses(), ClientOptions.DEFAULT, counted, driver))
+                    RefloatClient.connect(store.addresses(), DrillClients.OPTIONS, counted, driver))
             .limit(count)
             .toList();
     while (clients.getFirst().admin().status().getServersCount() < SERVERS) {

@@ -8,8 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.drill.simulated.Machines.Machine;
 import io.refloat.drill.simulated.Machines.Storage;
-import io.refloat.drill.simulated.RunningTimeTest.Cluster;
-import io.refloat.drill.simulated.RunningTimeTest.Script;
+import io.refloat.drill.simulated.TimedCluster.Script;
 import io.refloat.simulation.Simulation;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -101,7 +100,7 @@ class FastClockTest {
         1,
         simulation -> {
           var machines = new Machines(simulation, count, Storage.ON_THE_SAME_MACHINES);
-          script.run(new Cluster(simulation, machines, ofMinutes(1)));
+          script.run(new TimedCluster(simulation, machines, ofMinutes(1)));
         });
   }
 }

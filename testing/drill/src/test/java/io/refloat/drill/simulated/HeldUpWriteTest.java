@@ -4,12 +4,12 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.refloat.client.ClientOptions;
 import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.RowChange;
 import io.refloat.client.Table;
+import io.refloat.drill.clients.DrillClients;
 import io.refloat.environment.Environment;
 import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.RemoteCaller;
@@ -142,10 +142,7 @@ class HeldUpWriteTest {
   private static Table warmTableOf(SimulatedNode gateway) {
     Table table =
         RefloatClient.connect(
-                List.of(PlainCluster.COORDINATOR),
-                ClientOptions.DEFAULT,
-                gateway.network(),
-                gateway)
+                List.of(PlainCluster.COORDINATOR), DrillClients.OPTIONS, gateway.network(), gateway)
             .table("t");
     table.write(RowChange.of("r").put("f", "q", "older"));
     return table;

@@ -16,7 +16,6 @@ import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RowChange;
 import io.refloat.client.Table;
-import io.refloat.drill.simulated.RunningTimeTest.Cluster;
 import io.refloat.knownbug.KnownBug;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
@@ -280,23 +279,23 @@ class LaggingWritersTest {
         });
   }
 
-  private static String ownerOf(Cluster cluster) {
+  private static String ownerOf(TimedCluster cluster) {
     return requireNonNull(cluster.machines.client.admin().shards("t").getFirst().server())
         .getName();
   }
 
-  private static void restartOwner(Cluster cluster) {
+  private static void restartOwner(TimedCluster cluster) {
     String owner = ownerOf(cluster);
     cluster.machines.all.stream()
         .filter(it -> it.toString().equals(owner))
         .forEach(it -> it.restartServer());
   }
 
-  private static void runSecondsAhead(RunningTimeTest.Script script) {
+  private static void runSecondsAhead(TimedCluster.Script script) {
     Simulation.run(
         1,
         simulation -> {
-          var cluster = new Cluster(simulation, new Machines(simulation, 3), Duration.ZERO);
+          var cluster = new TimedCluster(simulation, new Machines(simulation, 3), Duration.ZERO);
           stampRowsAhead(cluster, "r");
           long lead =
               versions(cluster).getFirst().timestampMicros()
@@ -307,7 +306,8 @@ class LaggingWritersTest {
         });
   }
 
-  private static void stampRowsAhead(Cluster cluster, String... rows) throws InterruptedException {
+  private static void stampRowsAhead(TimedCluster cluster, String... rows)
+      throws InterruptedException {
     var families = List.of(Family.named("f").withMaxVersions(10));
     cluster.machines.client.admin().run(OperationRequest.alterTable("t", families, List.of()));
     runAhead(cluster);
@@ -318,7 +318,7 @@ class LaggingWritersTest {
     cluster.sleep(ofMinutes(5));
   }
 
-  private static void assertBothAreKeptOfALoadAndAPut(Cluster cluster, Runnable between) {
+  private static void assertBothAreKeptOfALoadAndAPut(TimedCluster cluster, Runnable between) {
     try (BulkLoad load = cluster.machines.client.beginBulkLoad("t")) {
       load.put("r", "f", "q", "loaded").writeFiles();
       between.run();
@@ -332,12 +332,12 @@ class LaggingWritersTest {
         .containsExactlyInAnyOrder("ahead", "loaded", "put");
   }
 
-  private static List<Cell> versions(Cluster cluster) {
+  private static List<Cell> versions(TimedCluster cluster) {
     return cluster.table.get(copyFromUtf8("r"), Cells.NEWEST.versions(10)).orElseThrow().cells();
   }
 
-  private static void run(Duration maxAge, RunningTimeTest.Script script) {
-    Simulation.run(1, it -> script.run(new Cluster(it, new Machines(it, 1), maxAge)));
+  private static void run(Duration maxAge, TimedCluster.Script script) {
+    Simulation.run(1, it -> script.run(new TimedCluster(it, new Machines(it, 1), maxAge)));
   }
 
   @Test
@@ -440,7 +440,7 @@ class LaggingWritersTest {
         });
   }
 
-  private static void putFromBehind(Cluster cluster, List<String> rows, String qualifier) {
+  private static void putFromBehind(TimedCluster cluster, List<String> rows, String qualifier) {
     SimulatedNode slow = cluster.simulation.node("slow");
     slow.jumpClock(Duration.ofDays(-2));
     Table table = cluster.machines.clientOn(slow).table("t");
@@ -452,7 +452,7 @@ class LaggingWritersTest {
   }
 
   /** Returns an operator whose clock is as far ahead as those of the cluster. */
-  private static Admin runAhead(Cluster cluster) throws InterruptedException {
+  private static Admin runAhead(TimedCluster cluster) throws InterruptedException {
     SimulatedNode desk = cluster.simulation.node("desk");
     desk.jumpClock(ofHours(2));
     cluster.setClocks(ofHours(2));

@@ -12,8 +12,7 @@ import io.refloat.client.RowChange;
 import io.refloat.client.Table;
 import io.refloat.drill.simulated.Machines.Machine;
 import io.refloat.drill.simulated.Machines.Storage;
-import io.refloat.drill.simulated.RunningTimeTest.Cluster;
-import io.refloat.drill.simulated.RunningTimeTest.Script;
+import io.refloat.drill.simulated.TimedCluster.Script;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.clock.CompareRequest;
 import io.refloat.protocol.data.WriteRequest;
@@ -355,7 +354,7 @@ class LoneMachineTest {
         });
   }
 
-  private static Duration undoLeft(Cluster cluster, Admin admin) {
+  private static Duration undoLeft(TimedCluster cluster, Admin admin) {
     long expires = admin.snapshots().getFirst().getExpiresMicros();
     return Duration.of(expires - only(cluster).coordinator().wallMicros(), ChronoUnit.MICROS);
   }
@@ -364,7 +363,7 @@ class LoneMachineTest {
     Simulation.run(
         1,
         it -> {
-          var cluster = new Cluster(it, new Machines(it, 3, storage), AGE);
+          var cluster = new TimedCluster(it, new Machines(it, 3, storage), AGE);
           cluster.put("connects the client");
           cluster.machines.all.stream().skip(1).forEach(Machine::cutPower);
           cluster.sleep(ofSeconds(40));
@@ -372,13 +371,13 @@ class LoneMachineTest {
         });
   }
 
-  private static Table onlyAnOlderClient(Cluster cluster, SimulatedNode node) {
+  private static Table onlyAnOlderClient(TimedCluster cluster, SimulatedNode node) {
     cluster.machines.client.close();
     return olderClient(cluster, node).table("t");
   }
 
   /** As one of the first release, it compares no clocks and shows none but by its stamps. */
-  private static RefloatClient olderClient(Cluster cluster, SimulatedNode node) {
+  private static RefloatClient olderClient(TimedCluster cluster, SimulatedNode node) {
     var network =
         new ForwardingNetwork(node.network()) {
           @Override
@@ -398,7 +397,7 @@ class LoneMachineTest {
   }
 
   private static void keepWriting(
-      Cluster cluster, Table table, Duration length, Duration pause, int burst)
+      TimedCluster cluster, Table table, Duration length, Duration pause, int burst)
       throws InterruptedException {
     long end = cluster.simulation.driver().nanos() + length.toNanos();
     for (int i = 0; cluster.simulation.driver().nanos() < end; i++) {
@@ -407,11 +406,11 @@ class LoneMachineTest {
     }
   }
 
-  private static Machine only(Cluster cluster) {
+  private static Machine only(TimedCluster cluster) {
     return cluster.machines.all.getFirst();
   }
 
-  private static void runAt(Cluster cluster, int rate) {
+  private static void runAt(TimedCluster cluster, int rate) {
     only(cluster).processes().forEach(it -> it.runAt(rate));
   }
 
@@ -420,7 +419,8 @@ class LoneMachineTest {
     Simulation.run(
         1,
         it -> {
-          var cluster = new Cluster(it, new Machines(it, 1, Storage.ON_THE_SAME_MACHINES), AGE);
+          var cluster =
+              new TimedCluster(it, new Machines(it, 1, Storage.ON_THE_SAME_MACHINES), AGE);
           cluster.put("r");
           script.run(cluster);
         });

@@ -13,9 +13,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.refloat.client.RowChange;
 import io.refloat.client.Table;
+import io.refloat.knownbug.KnownBug;
+import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.admin.Operation;
+import io.refloat.storage.memory.Faults;
 import java.time.Duration;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -101,6 +105,31 @@ class MakingRoomTest extends SnapshotTestCase {
 
           assertThat(it.files()).hasSizeLessThan(30);
           assertThat(it.rows("large")).hasSize(overwrites ? 190 : 172);
+        });
+  }
+
+  @Test
+  @KnownBug(id = "TS1", failsWith = "files written to the end in vain")
+  void aRewriteThatCanNeverFitDoesNotKeepFillingTheDisks() {
+    run(
+        it -> {
+          Table table = createCompacted(it, 40);
+          leaveFree(it, 20 * MB);
+          IntStream.range(0, 18).forEach(row -> table.write(RowChange.of(key(row)).deleteRow()));
+          it.cluster().sleep(Duration.ofMinutes(5));
+
+          var tries = new AtomicInteger();
+          it.cluster().serverFaults =
+              (call, name) -> {
+                if (call == Faults.Call.COMMIT_FILE
+                    && name.startsWith(StorageLayout.SORTED_FILES)) {
+                  tries.incrementAndGet();
+                }
+                return Faults.Fate.PROMPT;
+              };
+          it.cluster().sleep(Duration.ofMinutes(5));
+
+          assertThat(tries).as("files written to the end in vain").hasValue(0);
         });
   }
 

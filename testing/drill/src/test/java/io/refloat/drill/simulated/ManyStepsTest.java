@@ -24,7 +24,7 @@ class ManyStepsTest {
         1,
         simulation -> {
           var machines = new Machines(simulation, 3);
-          var cluster = new RunningTimeTest.Cluster(simulation, machines, MAX_AGE);
+          var cluster = new TimedCluster(simulation, machines, MAX_AGE);
           var aged = List.of(Family.named("f").withMaxAge(MAX_AGE));
           machines.client.admin().run(OperationRequest.createTable("unread", aged, List.of()));
           Table unread = machines.client.table("unread");

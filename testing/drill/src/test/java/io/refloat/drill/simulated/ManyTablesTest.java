@@ -8,10 +8,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.reflect.Reflection;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
-import io.refloat.client.ClientOptions;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.RowChange;
+import io.refloat.drill.clients.DrillClients;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.admin.WatchMapRequest;
@@ -200,7 +200,7 @@ class ManyTablesTest {
               });
       client =
           RefloatClient.connect(
-              List.of(PlainCluster.COORDINATOR), ClientOptions.DEFAULT, network, environment);
+              List.of(PlainCluster.COORDINATOR), DrillClients.OPTIONS, network, environment);
       for (String table : TABLES) {
         cluster.create(table, 1);
         client.table(table).write(RowChange.of("r").put("f", "q", "v"));

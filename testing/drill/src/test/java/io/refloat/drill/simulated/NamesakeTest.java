@@ -10,7 +10,6 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
 import io.refloat.client.Cells;
-import io.refloat.client.ClientOptions;
 import io.refloat.client.Family;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.RefloatException;
@@ -19,6 +18,7 @@ import io.refloat.client.Row;
 import io.refloat.client.RowChange;
 import io.refloat.client.Scan;
 import io.refloat.client.Table;
+import io.refloat.drill.clients.DrillClients;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.data.WriteRequest;
 import java.util.Iterator;
@@ -176,7 +176,7 @@ class NamesakeTest {
                   });
           Table table =
               RefloatClient.connect(
-                      List.of(PlainCluster.COORDINATOR), ClientOptions.DEFAULT, holding, node)
+                      List.of(PlainCluster.COORDINATOR), DrillClients.OPTIONS, holding, node)
                   .table("t");
           if (!isFirstBatch) {
             table.writeAll(List.of(put("0"), put("f")));

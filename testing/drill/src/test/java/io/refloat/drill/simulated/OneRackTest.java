@@ -8,8 +8,7 @@ import io.refloat.client.RowChange;
 import io.refloat.client.Table;
 import io.refloat.drill.simulated.Machines.Machine;
 import io.refloat.drill.simulated.Machines.Storage;
-import io.refloat.drill.simulated.RunningTimeTest.Cluster;
-import io.refloat.drill.simulated.RunningTimeTest.Script;
+import io.refloat.drill.simulated.TimedCluster.Script;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
 import io.refloat.storage.memory.Faults.Fate;
@@ -98,7 +97,7 @@ class OneRackTest {
     Simulation.run(
         1,
         simulation -> {
-          Cluster cluster = start(simulation, Storage.ON_THE_SAME_MACHINES, Duration.ZERO);
+          TimedCluster cluster = start(simulation, Storage.ON_THE_SAME_MACHINES, Duration.ZERO);
           stampsTruly(cluster, cluster.table);
           cluster.machines.all.forEach(Machine::killCoordinator);
           ranOn(cluster).forEach(it -> it.processes().forEach(SimulatedNode::pause));
@@ -116,7 +115,7 @@ class OneRackTest {
   }
 
   private static void wake(
-      Storage storage, Duration age, Script asItWakes, BiConsumer<Cluster, Table> check) {
+      Storage storage, Duration age, Script asItWakes, BiConsumer<TimedCluster, Table> check) {
     wake(storage, age, _ -> {}, asItWakes, check);
   }
 
@@ -125,11 +124,11 @@ class OneRackTest {
       Duration age,
       Script beforeItStops,
       Script asItWakes,
-      BiConsumer<Cluster, Table> check) {
+      BiConsumer<TimedCluster, Table> check) {
     Simulation.run(
         1,
         simulation -> {
-          Cluster cluster = start(simulation, storage, age);
+          TimedCluster cluster = start(simulation, storage, age);
           List<Machine> host = cluster.machines.all.subList(0, ON_THE_HOST);
           SimulatedNode client = simulation.node("client");
           Table table = cluster.machines.clientOn(client).table("t");
@@ -149,18 +148,18 @@ class OneRackTest {
         });
   }
 
-  private static Cluster start(Simulation simulation, Storage storage, Duration age)
+  private static TimedCluster start(Simulation simulation, Storage storage, Duration age)
       throws InterruptedException {
-    var cluster = new Cluster(simulation, new Machines(simulation, MACHINES, storage), age);
+    var cluster = new TimedCluster(simulation, new Machines(simulation, MACHINES, storage), age);
     cluster.moveTo(cluster.machines.all.getFirst());
     return cluster;
   }
 
-  private static List<Machine> ranOn(Cluster cluster) {
+  private static List<Machine> ranOn(TimedCluster cluster) {
     return cluster.machines.all.subList(ON_THE_HOST, MACHINES);
   }
 
-  private static void stampsTruly(Cluster cluster, Table table) {
+  private static void stampsTruly(TimedCluster cluster, Table table) {
     long sent = cluster.simulation.driver().wallMicros();
     table.write(RowChange.of("r").put("f", "q", "v"));
     long stamp = table.get("r").orElseThrow().cells().getFirst().timestampMicros();

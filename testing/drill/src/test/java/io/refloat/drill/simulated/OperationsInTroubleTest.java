@@ -32,6 +32,7 @@ import com.google.protobuf.ByteString;
 import io.refloat.client.Admin;
 import io.refloat.client.BulkLoad;
 import io.refloat.client.Family;
+import io.refloat.client.LimitChange;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatException;
 import io.refloat.client.RowChange;
@@ -121,12 +122,22 @@ class OperationsInTroubleTest {
           List.of(of("drain", (it, _) -> drainServer(it.cluster().ownerOf("t").getName())));
       case UNDRAIN_SERVER -> List.of(of("undrain", (it, _) -> undrainServer(drained(it))));
       case SWITCH_AUTOMATION -> List.of(of("switch", switchAutomation(Automation.BALANCE, false)));
+      case CHANGE_RULES -> List.of(of("limit", LimitChange.of("x").lowPriority(true).request()));
       case FINALIZE_UPGRADE -> List.of(of("finalize again", finalizeUpgrade()));
       case CREATE_BACKUP -> List.of(of("back up", (_, place) -> createBackup("t", "new", place)));
       case RESTORE_BACKUP ->
           List.of(
               of("restore a backup", (_, place) -> restoreBackup("b", place, "new"))
                   .leaving("new", EARLIER_ROWS));
+      case SET_BACKUP_SCHEDULE -> List.of(of("schedule", (_, place) -> scheduleOf("t", place)));
+      case REMOVE_BACKUP_SCHEDULE ->
+          List.of(
+              of(
+                  "remove a schedule",
+                  (it, place) -> {
+                    it.run(scheduleOf("t", place));
+                    return OperationRequest.removeBackupSchedule("daily");
+                  }));
       case CREATE_SNAPSHOT -> List.of(of("snapshot", createSnapshot("t", "new")));
       case DELETE_SNAPSHOT -> List.of(of("delete a snapshot", deleteSnapshot("s")));
       case KEEP_SNAPSHOT ->
@@ -146,6 +157,11 @@ class OperationsInTroubleTest {
                   "attach", (it, _) -> stage(it)::commit, "t", List.of("1", "2", "3", "c", "d")));
       case KIND_NOT_SET -> List.of();
     };
+  }
+
+  private static OperationRequest scheduleOf(String table, String place) {
+    return OperationRequest.setBackupSchedule(
+        "daily", List.of(table), Duration.ofDays(1), Duration.ofDays(7), place);
   }
 
   static Stream<Arguments> cells() {

@@ -11,6 +11,7 @@ import io.refloat.client.Table;
 import io.refloat.coordinator.Coordinator;
 import io.refloat.coordinator.CoordinatorSettings;
 import io.refloat.coordinator.balancing.BalancerSettings;
+import io.refloat.drill.clients.DrillClients;
 import io.refloat.environment.ClusterVersion;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.admin.ClusterStatus;
@@ -133,7 +134,7 @@ final class PlainCluster {
     startCoordinator(other, it -> it);
     startServer("other-server", other);
     SimulatedNode node = simulation.node("gateway");
-    return RefloatClient.connect(List.of(COORDINATOR), ClientOptions.DEFAULT, node.network(), node);
+    return RefloatClient.connect(List.of(COORDINATOR), DrillClients.OPTIONS, node.network(), node);
   }
 
   void kill(String name) {

@@ -13,12 +13,12 @@ import static io.refloat.client.OperationRequest.splitShard;
 import static io.refloat.client.OperationRequest.truncateTable;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.refloat.client.ClientOptions;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.RefloatException.Code;
 import io.refloat.client.RowChange;
 import io.refloat.client.Table;
 import io.refloat.client.WriteResult;
+import io.refloat.drill.clients.DrillClients;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
 import io.refloat.storage.StoragePath;
@@ -29,7 +29,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Truncates and range deletes, with real servers in virtual time. */
 class RangeDeleteTest extends SnapshotTestCase {
@@ -109,18 +109,15 @@ class RangeDeleteTest extends SnapshotTestCase {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aRetryOfAWriteThatWasDeletedDoesNotBringItBack(boolean isHandedOver) {
+  @CsvSource({"false, 1", "true, 1", "true, 200000"})
+  void aRetryOfAWriteThatWasDeletedDoesNotBringItBack(boolean isHandedOver, int bytes) {
     run(
         it -> {
           Simulation simulation = it.cluster().simulation;
           SimulatedNode node = simulation.node("deaf");
           Table deaf =
               RefloatClient.connect(
-                      List.of(PlainCluster.COORDINATOR),
-                      ClientOptions.DEFAULT,
-                      node.network(),
-                      node)
+                      List.of(PlainCluster.COORDINATOR), DrillClients.OPTIONS, node.network(), node)
                   .table("t");
           deaf.write(RowChange.of("3").put("f", "q", "v"));
           it.cluster().liveServers().forEach(server -> simulation.links().cut(server, "deaf"));
@@ -130,7 +127,7 @@ class RangeDeleteTest extends SnapshotTestCase {
             it.cluster().sleep(Duration.ofMillis(100));
           }
           CompletableFuture<WriteResult> write =
-              deaf.writeAsync(RowChange.of("2").put("f", "q", "v"));
+              deaf.writeAsync(RowChange.of("2").put("f", "q", "v".repeat(bytes)));
           it.cluster().await("it is applied", () -> it.rows("t").contains("2"));
           simulation.links().isolate("deaf");
 

@@ -14,7 +14,7 @@ class RunningTimeWithFileNodesTest extends RunningTimeTest {
   private Machines.Storage storage = Machines.Storage.ON_THE_SAME_MACHINES;
 
   @Override
-  Machines.Storage storage() {
+  public Machines.Storage storage() {
     return storage;
   }
 
@@ -51,7 +51,7 @@ class RunningTimeWithFileNodesTest extends RunningTimeTest {
   /** A file node's monotonic clock gives the right answer, in place of a refusal. */
   @Test
   @Override
-  void noWallClockConfirmsTheTimeOfAServerThatWasSuspended() {
+  public void noWallClockConfirmsTheTimeOfAServerThatWasSuspended() {
     run(
         2,
         ofSeconds(1),
@@ -69,7 +69,7 @@ class RunningTimeWithFileNodesTest extends RunningTimeTest {
   /** The file nodes have run on, so no cold start is needed, and the cell expires on time. */
   @Test
   @Override
-  void serversThatWakeJustAfterAColdStartHideNothingThatComesBack() {
+  public void serversThatWakeJustAfterAColdStartHideNothingThatComesBack() {
     run(
         3,
         ofSeconds(25),

@@ -1,9 +1,9 @@
 package io.refloat.drill.simulated;
 
-import io.refloat.client.ClientOptions;
 import io.refloat.client.RefloatClient;
 import io.refloat.coordinator.CoordinatorSettings;
 import io.refloat.coordinator.balancing.BalancerSettings;
+import io.refloat.drill.clients.DrillClients;
 import io.refloat.environment.ClusterVersion;
 import io.refloat.protocol.Address;
 import io.refloat.server.ServerIdentity;
@@ -29,7 +29,7 @@ final class ShippedStore {
     var server =
         ServerSettings.of(new ServerIdentity("any", "any", any), List.of(any)).withHeap(heapBytes);
     var coordinator = CoordinatorSettings.of("any", "any", any);
-    Duration timeout = ClientOptions.DEFAULT.timeout();
+    Duration timeout = DrillClients.OPTIONS.timeout();
     var knobs =
         new Knobs(
             3,

@@ -3,12 +3,12 @@ package io.refloat.drill.simulated;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.refloat.client.ClientOptions;
 import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.RowChange;
 import io.refloat.client.Table;
+import io.refloat.drill.clients.DrillClients;
 import io.refloat.simulation.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
@@ -31,7 +31,7 @@ class SlowClocksTokenTest {
               node.call(
                       () ->
                           RefloatClient.connect(
-                              coordinators, ClientOptions.DEFAULT, node.network(), node))
+                              coordinators, DrillClients.OPTIONS, node.network(), node))
                   .table("t");
           Table table = cluster.client.table("t");
           if (shardIsReopened) {

@@ -72,7 +72,7 @@ class SlowLinkTest {
         1,
         simulation -> {
           var machines = new Machines(simulation, 2, Machines.Storage.ON_THE_SAME_MACHINES);
-          var cluster = new RunningTimeTest.Cluster(simulation, machines, maxAge);
+          var cluster = new TimedCluster(simulation, machines, maxAge);
           int active = isActive(machines.all.getFirst()) ? 0 : 1;
           cluster.moveTo(machines.all.get(active));
           cluster.put("r");

@@ -348,6 +348,29 @@ class UndoAndRoomTest extends SnapshotTestCase {
   }
 
   @Test
+  void anUndoWhoseRestoreWaitsForRoomDoesNotShieldTheOthers() {
+    run(
+        it -> {
+          createLarge(it, "large");
+          String wanted = it.runUndoably(OperationRequest.truncateTable("large"));
+          it.run(OperationRequest.flushTable("large"));
+          createLarge(it, "other");
+          String other = it.runUndoably(dropTable("other"));
+          writeLarge(it, "large", "unflushed");
+          it.cluster().storage.setCapacity(64 << 20);
+          it.cluster().storage.leaveFree(1 << 20);
+          long restore = it.admin().submit(OperationRequest.restoreSnapshot(wanted));
+          it.cluster().sleep(Duration.ofSeconds(40));
+
+          assertThat(Admin.hasEnded(it.admin().operation(restore))).as("it waits").isFalse();
+          assertThat(it.admin().snapshot(other)).as("the undo that is not in use").isEmpty();
+          it.cluster().storage.setCapacity(Long.MAX_VALUE);
+          it.admin().await(restore);
+          assertThat(it.rows("large")).containsExactly("r");
+        });
+  }
+
+  @Test
   void editsThatWereHandedOverTakeNoRoomOnDisks() {
     run(
         it -> {

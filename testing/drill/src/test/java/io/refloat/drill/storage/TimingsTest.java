@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.refloat.drill.storage.Fault.Harm;
 import io.refloat.drill.storage.Fault.Target;
+import io.refloat.storage.StoragePath;
 import org.junit.jupiter.api.Test;
 
 class TimingsTest {
@@ -20,7 +21,7 @@ class TimingsTest {
     timings.append(at(1_990), at(2_500));
     timings.outageEnds(at(3_000));
     timings.append(at(2_400), at(3_100));
-    timings.fence(at(3_010), at(3_050));
+    timings.fence(new StoragePath("log"), at(3_010), at(3_050));
 
     StorageFigures figures = timings.figures(0, 0);
 

@@ -7,11 +7,11 @@ import io.refloat.cli.frame.CommandFailure;
 import io.refloat.cli.frame.Logging;
 import io.refloat.cli.frame.Output;
 import io.refloat.cli.frame.Subcommand;
-import io.refloat.client.ClientOptions;
 import io.refloat.client.RefloatClient;
 import io.refloat.drill.Drill;
 import io.refloat.drill.DrillRun;
 import io.refloat.drill.Verdict;
+import io.refloat.drill.clients.DrillClients;
 import io.refloat.localcluster.LocalCluster;
 import io.refloat.localcluster.StorageKind;
 import io.refloat.protocol.Address;
@@ -113,7 +113,7 @@ public abstract class DrillSubcommand extends Subcommand {
     if (address.id() == ClusterBinding.UNKNOWN) {
       return;
     }
-    try (var client = RefloatClient.connect(address.coordinators(), ClientOptions.DEFAULT)) {
+    try (var client = RefloatClient.connect(address.coordinators(), DrillClients.OPTIONS)) {
       long found = client.admin().status().getClusterId();
       if (found != address.id()) {
         throw new CommandFailure(

@@ -26,8 +26,11 @@ final class NeighboursCommand extends MeasuringSubcommand {
       paramLabel = "CASE",
       description =
           "flood, scans, hot-row or backfill, alone or followed by /other-table or /same-table."
-              + " Default: every case.")
+              + " all/rack-loss loses a rack amid all four. Default: every case.")
   private List<String> only = List.of();
+
+  @Option(names = "--gateway", description = "The job goes through a Bigtable gateway.")
+  private boolean throughGateway;
 
   @Mixin private final CaseOptions each = new CaseOptions();
 
@@ -38,6 +41,8 @@ final class NeighboursCommand extends MeasuringSubcommand {
   @Override
   protected Drill drill() {
     return new NeighboursDrill(
-        only.isEmpty() ? Neighbour.ALL : Neighbour.named(only), each.plan(shape(), nodeOptions()));
+        only.isEmpty() ? Neighbour.ALL : Neighbour.named(only),
+        each.plan(shape(), nodeOptions()),
+        throughGateway);
   }
 }

@@ -6,17 +6,23 @@ import io.refloat.drill.stage.Shape;
 import java.time.Duration;
 import java.util.OptionalInt;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
     name = "overload",
     description = {
-      "Offer one table three times the cluster's capacity, and check every answer.",
+      "Offer one table several times the cluster's capacity, and check every answer.",
       "Goodput must stay at 80%% of the capacity, the excess be refused early, a quiet table's p99"
           + " stay within three times its usual, and latency be normal 10 s after the end."
     },
     footer = "refloat drill overload --json")
 final class OverloadCommand extends MeasuringSubcommand {
+  @Option(names = "--times", paramLabel = "N", description = "The capacity. Default: 3.")
+  private int times = 3;
+
+  @Mixin private final ClientsOption clients = new ClientsOption();
+
   @Option(names = "--length", paramLabel = "TIME", description = "Of the overload. Default: 2m.")
   private Duration length = Duration.ofMinutes(2);
 
@@ -45,6 +51,7 @@ final class OverloadCommand extends MeasuringSubcommand {
   @Override
   protected Drill drill() {
     OptionalInt known = capacity > 0 ? OptionalInt.of(capacity) : OptionalInt.empty();
-    return new OverloadDrill(shape(), length, step, timeout, known, nodeOptions());
+    return new OverloadDrill(
+        shape(), times, clients.get(), length, step, timeout, known, nodeOptions());
   }
 }

@@ -59,6 +59,14 @@ final class RackLossCommand extends MeasuringSubcommand {
       description = "What each server has in files before the log is built. Default: 0.")
   private int dataMb;
 
+  /**
+   * Off by default. It saves most of the time that --data-mb takes. It is off because the catalog
+   * and the coordinator then have fewer files, and bystanders read none. Turn it on to study heirs.
+   * See journal/decisions/data-at-rest.md.
+   */
+  @Option(names = "--data-only-on-lost", description = "Only the servers to be lost get --data-mb.")
+  private boolean dataOnlyOnLost;
+
   @Option(
       names = "--max-age",
       paramLabel = "TIME",
@@ -195,7 +203,7 @@ final class RackLossCommand extends MeasuringSubcommand {
         new RackLossPlan(
             shape(),
             new LoadSchema(maxAge, rows),
-            dataMb,
+            new RackLossPlan.Data(dataMb, dataOnlyOnLost),
             log(),
             loss,
             rate(),

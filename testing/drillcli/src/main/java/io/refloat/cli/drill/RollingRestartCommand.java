@@ -28,6 +28,11 @@ final class RollingRestartCommand extends DrillSubcommand {
               + " back, forward again and through finalizing, and loses a rack on the way.")
   private @Nullable Path newBuild;
 
+  @Option(
+      names = "--by-rack",
+      description = "Restart all nodes of a rack together, as for an upgrade.")
+  private boolean byRack;
+
   @Override
   protected Drill drill() {
     if (newBuild != null && !(Files.isRegularFile(newBuild) && Files.isExecutable(newBuild))) {
@@ -35,6 +40,6 @@ final class RollingRestartCommand extends DrillSubcommand {
           "--new-build takes a program, such as a release's bin/refloat, not " + newBuild);
     }
     return new RollingRestartDrill(
-        shape.get(), Optional.ofNullable(newBuild).map(Path::toAbsolutePath));
+        shape.get(), byRack, Optional.ofNullable(newBuild).map(Path::toAbsolutePath));
   }
 }

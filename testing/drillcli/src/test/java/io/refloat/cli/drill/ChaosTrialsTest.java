@@ -18,13 +18,15 @@ class ChaosTrialsTest {
 
   @Test
   @Timeout(value = 12, unit = TimeUnit.MINUTES) // more than the drill's own limits add up to
-  void snapshotsUndoLoadsAndBackupsAreWholeAmidChaos() throws IOException {
-    String command = "drill chaos --minutes 1 --extras snapshots,files --json --scratch " + scratch;
+  void snapshotsUndoLoadsBackupsAndGrantsAreWholeAmidChaos() throws IOException {
+    String command =
+        "drill chaos --minutes 1 --tls --extras snapshots,files --json --scratch " + scratch;
     Invocation drill = Invocation.inProcess(command.split(" "));
 
     assertThat(drill.exitCode()).as(drill.out() + drill.err()).isZero();
     assertThat(drill.json().get("faults").asInt()).isPositive();
     assertThat(drill.json().at("/extras_checked/snapshots").asInt()).isGreaterThan(1);
     assertThat(drill.json().at("/extras_checked/files").asInt()).isGreaterThan(1);
+    assertThat(drill.json().at("/extras_checked/grants").asInt()).isGreaterThan(1);
   }
 }

@@ -20,4 +20,15 @@ class DisasterTest {
     assertThat(drill.exitCode()).as("%s %s", drill.out(), drill.err()).isZero();
     assertThat(drill.json().get("backup_bytes").asLong()).isGreaterThan(12 << 20);
   }
+
+  @Test
+  void soDoesAScheduleWhoseCoordinatorsKeepDying() throws IOException {
+    Invocation drill =
+        Invocation.inProcess(
+            ("drill disaster --schedule --kills=2 --data-mb=2 --json --scratch " + scratch)
+                .split(" "));
+
+    assertThat(drill.exitCode()).as("%s %s", drill.out(), drill.err()).isZero();
+    assertThat(drill.json().get("backups_left").asInt()).isGreaterThanOrEqualTo(2);
+  }
 }

@@ -29,6 +29,8 @@ class NeighboursTest {
     assertThat(row.get("brownout_watched_s").asInt()).isPositive();
     assertThat(row.get("brownout_s").asInt()).isBetween(0, row.get("brownout_watched_s").asInt());
     assertThat(row.get("others_p99_ratio").isNumber()).isTrue();
-    assertThat(row.get("named_after_s").isNull()).isTrue();
+    // So short a job may end before it is named. The first look comes after a quarter of a second.
+    JsonNode named = row.get("named_after_s");
+    assertThat(named.isNull() || named.asDouble() > 0).as(named.toString()).isTrue();
   }
 }

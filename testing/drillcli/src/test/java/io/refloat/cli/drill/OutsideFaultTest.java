@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.refloat.cli.ChildJvm;
 import io.refloat.cli.Invocation;
 import io.refloat.cli.Main;
@@ -127,9 +128,13 @@ class OutsideFaultTest {
     }
   }
 
+  /** All but what a member says of its own process, in which two may differ. */
   private JsonNode resultOf(int member) throws IOException {
     String printed = printedBy(member);
-    return new ObjectMapper().readTree(printed.substring(printed.indexOf("\n{\n")));
+    var result =
+        (ObjectNode) new ObjectMapper().readTree(printed.substring(printed.indexOf("\n{\n")));
+    assertThat(result.remove("own_clock").has("steady")).isTrue();
+    return result;
   }
 
   private String printedBy(int member) throws IOException {

@@ -33,7 +33,17 @@ class RackLossOptionsTest {
     assertThat(result.get("longest_wait_s").asDouble()).isPositive();
     assertThat(result.get("timeline").findValuesAsText("event"))
         .containsSubsequence(
-            "catalog_leader_elected", "coordinator_active", "log_fenced", "shard_back");
+            "catalog_leader_elected",
+            "coordinator_active",
+            "log_fenced",
+            "heir_has_been_asked",
+            "scan_answered",
+            "heir_has_answered",
+            "shard_back");
+    JsonNode lastHeir = result.at("/heirs/last/0");
+    assertThat(lastHeir.get("answered_s")).isEqualTo(result.get("blackout_from_fault_s"));
+    assertThat(lastHeir.get("shards").asInt()).isPositive();
+    assertThat(lastHeir.at("/opening/reads").asInt()).isPositive();
     assertThat(result.get("timeline").findValues("last_s"))
         .contains(result.get("blackout_from_fault_s"));
   }

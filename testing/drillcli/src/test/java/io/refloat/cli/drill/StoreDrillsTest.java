@@ -32,6 +32,7 @@ class StoreDrillsTest {
         .containsExactly("clients", "servers", "file_nodes", "control");
     assertThat(result.get("cpu_micros_per_write")).allMatch(micros -> micros.asDouble() > 0);
     assertThat(result.get("brownout_watched_s").asInt()).isPositive();
+    assertThat(result.get("refused_requests").isIntegralNumber()).isTrue();
     assertThat(result.get("brownout_s").asInt())
         .isBetween(0, result.get("brownout_watched_s").asInt());
   }
@@ -80,12 +81,18 @@ class StoreDrillsTest {
   void aSmallFleetLosesARackItsCoordinatorAndThenEveryServer() throws IOException {
     JsonNode result =
         pass(
-            "drill fleet --servers 30 --shards 3000 --followers 20 --operate 2s --snapshots 0"
+            "drill fleet --servers 30 --shards 3000 --followers 20 --operate 2s --log-snapshots 0"
+                + " --files-per-shard 4 --with-leaders --rest 1s --repair 1s --snapshots 2"
                 + " --jvm-option=-Xms256m --jvm-option=-Xmx256m");
 
     assertThat(result.get("servers_hold_data").asBoolean(true)).isFalse();
     assertThat(result.get("orphaned_shards").asInt()).isEqualTo(200);
     assertThat(result.get("reassign_s").asDouble()).isPositive();
+    assertThat(result.get("files").asInt()).isEqualTo(12_000);
+    assertThat(result.get("losses")).hasSize(2);
+    assertThat(result.at("/repair/known_copies").asDouble())
+        .isGreaterThan(0.9 * result.at("/repair/copies").asDouble());
+    assertThat(result.get("longest_snapshot_s").asDouble()).isPositive();
   }
 
   @Test

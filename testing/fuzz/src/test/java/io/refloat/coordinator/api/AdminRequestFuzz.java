@@ -8,6 +8,7 @@ import io.refloat.coordinator.operations.Refusable;
 import io.refloat.fuzz.FuzzTarget;
 import io.refloat.fuzz.Samples;
 import io.refloat.protocol.admin.SubmitRequest;
+import io.refloat.protocol.security.Rights;
 import java.nio.ByteBuffer;
 import java.util.List;
 
@@ -20,7 +21,7 @@ public final class AdminRequestFuzz implements FuzzTarget {
     Refusable operation;
     try {
       var request = SubmitRequest.parseFrom(input);
-      OperationParser.token(request);
+      OperationParser.token(request, Rights.ALL);
       OperationParser.deadline(request);
       operation = OperationParser.operation(request);
     } catch (InvalidProtocolBufferException | IllegalArgumentException _) {

@@ -1,5 +1,6 @@
 package io.refloat.cli.cluster;
 
+import com.google.common.collect.Streams;
 import io.refloat.cli.catalog.CatalogLayout;
 import io.refloat.cli.catalog.RepairReport;
 import io.refloat.cli.cluster.StatusReport.NodeStatus;
@@ -13,6 +14,7 @@ import io.refloat.cli.frame.Escapes;
 import io.refloat.cli.frame.Subcommand;
 import io.refloat.cli.frame.VersionReport;
 import io.refloat.cli.operations.LossListing;
+import io.refloat.cli.operations.ScheduleReport;
 import io.refloat.fileservice.catalog.client.NodeStates;
 import io.refloat.localcluster.CatalogView;
 import io.refloat.localcluster.CoordinatorView;
@@ -343,9 +345,12 @@ public final class StatusCommand extends Subcommand {
                 waiting.stream(),
                 status.filter(ClusterStatus::getTimeInDoubt).map(_ -> TIME_IN_DOUBT).stream())
             .toList(),
-        Stream.concat(
+        Streams.concat(
                 buildWarnings(all, status.map(ClusterStatus::getClusterVersion).orElse(0)),
-                layoutWarnings(all, catalog).stream())
+                layoutWarnings(all, catalog).stream(),
+                status.stream()
+                    .flatMap(it -> ScheduleReport.allIn(it).stream())
+                    .flatMap(it -> it.warning().stream()))
             .toList(),
         view.console().orElse(null));
   }

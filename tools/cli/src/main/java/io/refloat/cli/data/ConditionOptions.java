@@ -1,6 +1,7 @@
 package io.refloat.cli.data;
 
 import io.refloat.cli.frame.CommandFailure;
+import io.refloat.cli.frame.Verdict;
 import io.refloat.client.RowChange;
 import io.refloat.client.Table;
 import io.refloat.client.WriteResult;
@@ -26,7 +27,8 @@ final class ConditionOptions {
     TestText.parse(test, orMissing).forEach(change::onlyIf);
     WriteResult result = table.write(change);
     if (!result.applied()) {
-      throw new CommandFailure("the condition was not met, so nothing was written");
+      throw new CommandFailure(
+          "the condition was not met, so nothing was written", Verdict.CONDITION_NOT_MET);
     }
     return result;
   }

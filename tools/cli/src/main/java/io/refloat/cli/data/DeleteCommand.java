@@ -56,7 +56,7 @@ public final class DeleteCommand extends RowCommand {
     List<ColumnName> names = columns.stream().map(ColumnName::parse).toList();
     boolean hasRange = from != null || through != null;
     if (Stream.of(at != null, hasRange, newest).filter(given -> given).count() > 1) {
-      throw new CommandFailure("give only one of --at, --newest, and --from with --through");
+      throw CommandFailure.invalid("give only one of --at, --newest, and --from with --through");
     }
     RowChange change = RowChange.of(row);
     if (newest) {
@@ -76,7 +76,7 @@ public final class DeleteCommand extends RowCommand {
     }
     if ("now".equals(through)) {
       if (from != null) {
-        throw new CommandFailure("--through now takes no --from");
+        throw CommandFailure.invalid("--through now takes no --from");
       }
       return Times.THROUGH_NOW;
     }
@@ -87,7 +87,7 @@ public final class DeleteCommand extends RowCommand {
 
   private static void deleteNewest(List<ColumnName> names, RowChange change) {
     if (names.isEmpty()) {
-      throw new CommandFailure("--newest needs a cell, as FAMILY:QUALIFIER");
+      throw CommandFailure.invalid("--newest needs a cell, as FAMILY:QUALIFIER");
     }
     names.stream()
         .distinct()

@@ -3,15 +3,21 @@ package io.refloat.cli.data;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Ascii;
 import io.refloat.cli.frame.ClientCommand;
 import io.refloat.cli.frame.CommandFailure;
 import io.refloat.cli.frame.Output;
+import io.refloat.cli.frame.Verdict;
 import io.refloat.client.Admin;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
+import io.refloat.client.RefloatException;
 import io.refloat.client.Scan;
 import io.refloat.client.ShardInfo;
 import io.refloat.client.Table;
+import io.refloat.protocol.Limits;
+import io.refloat.protocol.security.AccessRole;
+import io.refloat.protocol.security.ProcessCredentials;
 import java.io.BufferedOutputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -38,7 +44,8 @@ import picocli.CommandLine.Parameters;
     name = "export",
     description = {
       "Write a snapshot to a folder as 'refloat import' reads it, with a file for each shard, and with every version unless --versions is given.",
-      "The file _SUCCESS appears last. The shards are read at once, from a clone that is dropped afterwards."
+      "The file _SUCCESS appears last. The shards are read at once, from a clone that is dropped afterwards.",
+      "Unless you are an admin, you must own its name, TABLE.export-*, and have space for it."
     },
     footer = "refloat snapshot export monday --to exported")
 public final class ExportCommand extends ClientCommand {
@@ -62,15 +69,16 @@ public final class ExportCommand extends ClientCommand {
   @Override
   protected void run(RefloatClient client) throws IOException, InterruptedException {
     if (jobs < 1 || jobs > MOST_JOBS) {
-      throw new CommandFailure("--jobs takes from 1 to " + MOST_JOBS);
+      throw CommandFailure.invalid("--jobs takes from 1 to " + MOST_JOBS);
     }
     requireEmptyFolder();
     reading.useExportFormat();
     Admin admin = client.admin();
-    String clone = "export-" + UUID.randomUUID();
+    String id = "export-" + UUID.randomUUID();
+    String clone = isBoundByGrants() ? nameForOwner(admin, id) : id;
     OperationRequest cloning =
-        OperationRequest.cloneTable(snapshot, clone).withMaxAge(Duration.ZERO).withToken(clone);
-    OperationRequest drop = OperationRequest.dropTable(clone).purging().withToken("drop-" + clone);
+        OperationRequest.cloneTable(snapshot, clone).withMaxAge(Duration.ZERO).withToken(id);
+    OperationRequest drop = OperationRequest.dropTable(clone).purging().withToken("drop-" + id);
     // A table that is still being made cannot be dropped. The token makes this the same clone.
     var ifInterrupted =
         new Thread(
@@ -82,21 +90,49 @@ public final class ExportCommand extends ClientCommand {
     long cells;
     try {
       admin.run(cloning);
-      try {
-        cells =
-            exportAll(
-                client.table(clone),
-                TableTime.of(client, clone),
-                admin.shards(clone),
-                Files.createDirectory(unfinished()));
-      } finally {
-        admin.run(drop);
-      }
+      cells = exportAndDrop(client, clone, drop);
     } finally {
       Runtime.getRuntime().removeShutdownHook(ifInterrupted);
     }
     publishParts();
     output().result(Map.of("cells", cells), () -> "Exported " + cells + " cell(s).");
+  }
+
+  private static boolean isBoundByGrants() {
+    return ProcessCredentials.get()
+        .filter(it -> !it.holder().role().includes(AccessRole.ADMIN))
+        .isPresent();
+  }
+
+  /** It begins as its table's does, so the same pattern grants it, and limits its space. */
+  private String nameForOwner(Admin admin, String id) {
+    String table =
+        admin
+            .snapshot(snapshot)
+            .orElseThrow(
+                () ->
+                    CommandFailure.invalid(
+                        "there is no snapshot '" + snapshot + "' that you may read"))
+            .getTable();
+    return Ascii.truncate(table, Limits.MAX_NAME_LENGTH - id.length() - 1, "") + "." + id;
+  }
+
+  /** A failure leaves parts in the folder, and perhaps the clone. */
+  private long exportAndDrop(RefloatClient client, String clone, OperationRequest drop)
+      throws IOException, InterruptedException {
+    try {
+      try {
+        return exportAll(
+            client.table(clone),
+            TableTime.of(client, clone),
+            client.admin().shards(clone),
+            Files.createDirectory(unfinished()));
+      } finally {
+        client.admin().run(drop);
+      }
+    } catch (RefloatException | CommandFailure e) {
+      throw new CommandFailure(String.valueOf(e.getMessage()), e, Verdict.of(e).afterChanges());
+    }
   }
 
   /** Keeps the parts of an export that fails, or is killed, from being taken for all. */
@@ -117,7 +153,7 @@ public final class ExportCommand extends ClientCommand {
   private void requireEmptyFolder() throws IOException {
     try (Stream<Path> contents = Files.list(Files.createDirectories(folder))) {
       if (contents.findAny().isPresent()) {
-        throw new CommandFailure(folder + " is not empty");
+        throw CommandFailure.invalid(folder + " is not empty");
       }
     }
   }

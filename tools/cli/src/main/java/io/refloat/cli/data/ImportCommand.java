@@ -8,6 +8,7 @@ import static java.util.stream.Collectors.toSet;
 import com.google.protobuf.ByteString;
 import io.refloat.cli.frame.ClientCommand;
 import io.refloat.cli.frame.CommandFailure;
+import io.refloat.cli.frame.Verdict;
 import io.refloat.client.BulkLoad;
 import io.refloat.client.Family;
 import io.refloat.client.RefloatClient;
@@ -132,7 +133,8 @@ public final class ImportCommand extends ClientCommand {
         action.accept(line);
       }
     } catch (TextLines.BadLineException badLine) {
-      throw new CommandFailure(badLine.getMessage() + "; nothing was imported", badLine);
+      throw new CommandFailure(
+          badLine.getMessage() + "; nothing was imported", badLine, Verdict.INVALID);
     }
     lines.remark().ifPresent(output()::note);
     return cells;
@@ -168,7 +170,8 @@ public final class ImportCommand extends ClientCommand {
         throw new CommandFailure(
             "the first %d cells were imported, and perhaps some more; then %s"
                 .formatted(written, e.getMessage()),
-            e);
+            e,
+            written > 0 ? Verdict.of(e).afterChanges() : Verdict.of(e));
       }
       written += cells;
     }

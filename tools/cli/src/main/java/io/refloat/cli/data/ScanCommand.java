@@ -70,7 +70,7 @@ public final class ScanCommand extends ClientCommand {
   @Override
   protected void run(RefloatClient client) {
     if (!prefixes.isEmpty() && !(start.isEmpty() && end.isEmpty())) {
-      throw new CommandFailure("give either --prefix, or --start and --end");
+      throw CommandFailure.invalid("give either --prefix, or --start and --end");
     }
     Scan scan = Scan.range(argument(start), argument(end)).where(keys());
     reading.print(

@@ -25,8 +25,16 @@ public abstract class ClientCommand extends Subcommand {
       names = "--timeout",
       paramLabel = "TIME",
       order = 1000,
-      description = "How long to retry a request, such as 500ms or 2m. Default: 70s.")
+      description = "How long to retry a request, such as 500ms or 2m. Default: 100s.")
   private Duration timeout = ClientOptions.DEFAULT.timeout();
+
+  @Option(
+      names = "--caller",
+      paramLabel = "NAME",
+      order = 1001,
+      description =
+          "The name by which busy servers give this command its share, without TLS. Default: $REFLOAT_CALLER.")
+  private String caller = ClientOptions.DEFAULT.caller();
 
   protected abstract void run(RefloatClient client) throws Exception;
 
@@ -36,7 +44,8 @@ public abstract class ClientCommand extends Subcommand {
     ClusterAddress address = cluster().address();
     List<Address> coordinators = address.coordinators();
     var network = new GrpcNetwork();
-    var options = ClientOptions.DEFAULT.withTimeout(timeout).withClusterId(address.id());
+    var options =
+        ClientOptions.DEFAULT.withTimeout(timeout).withClusterId(address.id()).withCaller(caller);
     try (var client = RefloatClient.connect(coordinators, options, network, Environment.system())) {
       makeContact(coordinators, network);
       run(client);
@@ -51,7 +60,8 @@ public abstract class ClientCommand extends Subcommand {
           .call(AdminGrpc.getLocateMethod(), LocateRequest.getDefaultInstance(), patience)
           .get();
     } catch (ExecutionException e) {
-      throw new CommandFailure(Status.fromThrowable(e).getDescription() + tlsHint(), e);
+      throw new CommandFailure(
+          Status.fromThrowable(e).getDescription() + tlsHint(), e, Verdict.UNAVAILABLE);
     }
   }
 }

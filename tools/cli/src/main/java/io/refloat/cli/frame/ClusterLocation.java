@@ -38,7 +38,7 @@ public sealed interface ClusterLocation {
   record Local(Path folder) implements ClusterLocation {
     @Override
     public ClusterAddress address() {
-      return LocalCluster.open(folder).address();
+      return open().address();
     }
 
     @Override
@@ -48,12 +48,22 @@ public sealed interface ClusterLocation {
           : ProcessCredentials.folder();
     }
 
+    private LocalCluster open() {
+      try {
+        return LocalCluster.open(folder);
+      } catch (IllegalStateException e) {
+        throw new CommandFailure(String.valueOf(e.getMessage()), e, Verdict.UNAVAILABLE);
+      }
+    }
+
     @Override
     public void requireRunning() {
-      LocalCluster local = LocalCluster.open(folder);
+      LocalCluster local = open();
       local.refresh();
       if (local.layout().nodes().stream().allMatch(node -> local.process(node).isEmpty())) {
-        throw new CommandFailure("the cluster in " + folder + " is down; run 'refloat cluster up'");
+        throw new CommandFailure(
+            "the cluster in " + folder + " is down; run 'refloat  cluster up'",
+            Verdict.UNAVAILABLE);
       }
     }
   }

@@ -130,13 +130,13 @@ public final class Commands {
     if (List.of(arguments).contains("--json")) {
       output.useJson();
     }
-    output.failure(why);
+    output.failure(why, Verdict.INVALID);
     return MISUSED;
   }
 
   private int failed(Exception failure) {
     LoggerFactory.getLogger(Commands.class).debug("The command failed", failure);
-    output.failure(describe(failure));
+    output.failure(describe(failure), Verdict.of(failure));
     return failure instanceof CommandFailure known ? known.exitCode() : FAILED;
   }
 

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.refloat.protocol.text.TextLines;
 import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
@@ -28,6 +29,7 @@ public final class Output {
   private final boolean terminal;
   private boolean json;
   private boolean printed;
+  private Object details = Map.of();
   private boolean showingProgress;
 
   public Output(PrintStream out, PrintStream err, boolean terminal) {
@@ -106,9 +108,18 @@ public final class Output {
   }
 
   /** Says why there is no result. A command that can do so throws {@link CommandFailure}. */
-  public synchronized void failure(String message) {
+  public void failure(String message) {
+    failure(message, Verdict.OTHER);
+  }
+
+  /** Has the JSON of the failure that must follow hold the fields of {@code value} too. */
+  public synchronized void detailFailure(Object value) {
+    details = value;
+  }
+
+  synchronized void failure(String message, Verdict verdict) {
     String line = TextLines.visible(message.strip().replaceAll("\\s*\\R\\s*", " "));
-    finish(Map.of("error", line));
+    finish(json ? Json.failure(details, line, verdict) : line);
     note("refloat: " + line);
   }
 
@@ -132,6 +143,14 @@ public final class Output {
   private static final class Json {
     static final ObjectMapper MAPPER =
         new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+
+    static Object failure(Object details, String line, Verdict verdict) {
+      return MAPPER
+          .<ObjectNode>valueToTree(details)
+          .put("error", line)
+          .put("code", verdict.code())
+          .put("effect", Verdict.word(verdict.effect()));
+    }
 
     static String write(Object value) {
       try {

@@ -16,11 +16,11 @@ public final class TypedFiles {
     try {
       return TextLines.of(file).parseAll(parser);
     } catch (TextLines.BadLineException e) {
-      throw new CommandFailure(file + ", " + e.getMessage(), e);
+      throw new CommandFailure(file + ", " + e.getMessage(), e, Verdict.INVALID);
     } catch (NoSuchFileException e) {
-      throw new CommandFailure("cannot read " + file + ": it does not exist", e);
+      throw new CommandFailure("cannot read " + file + ": it does not exist", e, Verdict.INVALID);
     } catch (IOException e) {
-      throw new CommandFailure("cannot read " + file + ": " + e, e);
+      throw new CommandFailure("cannot read " + file + ": " + e, e, Verdict.INVALID);
     }
   }
 }

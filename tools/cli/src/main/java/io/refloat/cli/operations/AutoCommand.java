@@ -60,7 +60,7 @@ public final class AutoCommand {
           .filter(it -> nameOf(it.getAutomation()).equals(what))
           .findAny()
           .orElseThrow(
-              () -> new CommandFailure("'" + what + "' is none of balance, split and merge"));
+              () -> CommandFailure.invalid("'" + what + "' is none of balance, split and merge"));
     }
   }
 
@@ -73,7 +73,7 @@ public final class AutoCommand {
     OperationRequest request(Admin admin) {
       AutomationStatus chosen = chosen(admin);
       if (chosen.getOffByConfiguration()) {
-        throw new CommandFailure(
+        throw CommandFailure.invalid(
             "the coordinator's configuration has it off: remove auto-"
                 + nameOf(chosen.getAutomation())
                 + " there first");

@@ -10,6 +10,7 @@ import io.refloat.cli.frame.Subcommand;
 import io.refloat.cli.frame.TextTable;
 import io.refloat.client.Admin;
 import io.refloat.client.OperationRequest;
+import io.refloat.environment.Environment;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -34,18 +35,20 @@ import picocli.CommandLine.Parameters;
       BackupCommand.Restore.class,
       BackupCommand.Delete.class,
       BackupCommand.Prune.class,
-      BackupCommand.Adopt.class
+      BackupCommand.Adopt.class,
+      ScheduleCommand.class
     })
 public final class BackupCommand {
-  private static final String WHERE =
+  static final String WHERE =
       "A folder that every server and coordinator can reach, or s3://BUCKET/PREFIX.";
+
+  static final String RATE = "The most that each server copies in a second. Default: 128.";
+  static final String MAX_AGE =
+      "Raise shorter limits on age to this, as of the backup. 0 is for ever.";
 
   /** An operation in which the servers copy files. */
   abstract static class Copying extends OperationCommand {
-    @Option(
-        names = "--rate",
-        paramLabel = "MIB",
-        description = "The most that each server copies in a second. Default: 128.")
+    @Option(names = "--rate", paramLabel = "MIB", description = RATE)
     private @Nullable Integer mebibytes;
 
     abstract OperationRequest unpaced();
@@ -98,10 +101,7 @@ public final class BackupCommand {
             "The new table's name. Default: the one that it had, which this command reads there.")
     private @Nullable String table;
 
-    @Option(
-        names = "--max-age",
-        paramLabel = "TIME",
-        description = "Raise shorter limits on age to this, as of the backup. 0 is for ever.")
+    @Option(names = "--max-age", paramLabel = "TIME", description = MAX_AGE)
     private @Nullable Duration maxAge;
 
     @Override
@@ -114,13 +114,13 @@ public final class BackupCommand {
     }
   }
 
-  private interface Work<R> {
+  interface Work<R> {
     R on(BackupRepository repository) throws IOException;
   }
 
-  private static <R> R using(String where, Work<R> work) {
+  static <R> R using(String where, Work<R> work) {
     try (BackupRepository repository = BackupLocation.parse(where).open()) {
-      return work.on(repository);
+      return work.on(repository.inParallel(Environment.system()));
     } catch (IOException | BackupException e) {
       throw new CommandFailure(BackupException.describe(e), e);
     }
@@ -158,8 +158,7 @@ public final class BackupCommand {
       description = "List the backups in a place, oldest first.",
       footer = "refloat backup list --from /mnt/backups")
   static final class ListAll extends Direct {
-    private record Listed(
-        String name, String table, String state, String taken, long files, long bytes) {
+    record Listed(String name, String table, String state, String taken, long files, long bytes) {
       static Listed of(Entry entry) {
         return new Listed(
             entry.id().name(),
@@ -234,7 +233,8 @@ public final class BackupCommand {
     @Override
     void run(BackupRepository repository) throws IOException {
       if (!confirmed) {
-        throw new CommandFailure("this deletes backup '" + name + "' for good; confirm with --yes");
+        throw CommandFailure.invalid(
+            "this deletes backup '" + name + "' for good; confirm with --yes");
       }
       repository.delete(name);
       try {

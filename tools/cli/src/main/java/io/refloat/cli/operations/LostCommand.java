@@ -61,10 +61,10 @@ public final class LostCommand {
     @Override
     OperationRequest request(Admin admin) {
       if (all != paths.isEmpty()) {
-        throw new CommandFailure("name what is to be given up, or else give --all");
+        throw CommandFailure.invalid("name what is to be given up, or else give --all");
       }
       if (!confirmed) {
-        throw new CommandFailure(
+        throw CommandFailure.invalid(
             "this gives up acknowledged writes for good, and cells that they had deleted or"
                 + " overwritten may show again; confirm with --yes");
       }
@@ -81,7 +81,7 @@ public final class LostCommand {
                 .toList();
       }
       if (lost.isEmpty()) {
-        throw new CommandFailure("no shard needs anything that is lost");
+        throw CommandFailure.invalid("no shard needs anything that is lost");
       }
       return serverIsOff
           ? OperationRequest.abandonLostWithServersOff(lost)

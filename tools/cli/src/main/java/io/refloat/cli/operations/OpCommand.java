@@ -82,7 +82,7 @@ public final class OpCommand {
     @Override
     protected void run(RefloatClient client) {
       if (!client.admin().cancel(id)) {
-        throw new CommandFailure(
+        throw CommandFailure.invalid(
             "operation " + id + " is past the point where it can be cancelled");
       }
       Waiting.until(Operation.State.ROLLED_BACK, client.admin(), id, output());

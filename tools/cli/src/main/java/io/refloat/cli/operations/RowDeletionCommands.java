@@ -28,7 +28,8 @@ final class RowDeletionCommands {
 
     @Override
     OperationRequest unconfirmed() {
-      throw new CommandFailure("truncating a table deletes all of its rows; confirm with --yes");
+      throw CommandFailure.invalid(
+          "truncating a table deletes all of its rows; confirm with --yes");
     }
   }
 
@@ -53,7 +54,7 @@ final class RowDeletionCommands {
     @Override
     OperationRequest deletion() {
       if ((prefix == null) == (start == null && end == null)) {
-        throw new CommandFailure("give either --prefix, or one or both of --start and --end");
+        throw CommandFailure.invalid("give either --prefix, or one or both of --start and --end");
       }
       return prefix != null
           ? OperationRequest.deletePrefix(table, key("--prefix", prefix))
@@ -63,14 +64,14 @@ final class RowDeletionCommands {
     /** A script's unset variable must not widen the range. */
     private static ByteString key(String option, @Nullable String text) {
       if (text != null && text.isEmpty()) {
-        throw new CommandFailure(option + " is empty");
+        throw CommandFailure.invalid(option + " is empty");
       }
       return text == null ? ByteString.EMPTY : Escapes.argument(text);
     }
 
     @Override
     OperationRequest unconfirmed() {
-      throw new CommandFailure("this deletes every row of the range; confirm with --yes");
+      throw CommandFailure.invalid("this deletes every row of the range; confirm with --yes");
     }
   }
 }

@@ -119,7 +119,7 @@ public final class SnapshotCommand {
     @Override
     OperationRequest request(Admin admin) {
       if (!confirmed) {
-        throw new CommandFailure("deleting a snapshot cannot be undone; confirm with --yes");
+        throw CommandFailure.invalid("deleting a snapshot cannot be undone; confirm with --yes");
       }
       return OperationRequest.deleteSnapshot(name);
     }
@@ -179,7 +179,7 @@ public final class SnapshotCommand {
 
     @Override
     OperationRequest unconfirmed() {
-      throw new CommandFailure(
+      throw CommandFailure.invalid(
           "a restore deletes what was written after the snapshot; confirm with --yes");
     }
   }

@@ -112,7 +112,7 @@ public final class TableCommand {
         return OperationRequest.evenHexSplits(shards == null ? 1 : shards);
       }
       if (shards != null) {
-        throw new CommandFailure("give either --shards or --splits");
+        throw CommandFailure.invalid("give either --shards or --splits");
       }
       return TypedFiles.parse(
               splits, line -> Escapes.keyInFile(CharMatcher.whitespace().trimFrom(line)))
@@ -251,7 +251,7 @@ public final class TableCommand {
 
     @Override
     OperationRequest unconfirmed() {
-      throw new CommandFailure("dropping a table deletes its data; confirm with --yes");
+      throw CommandFailure.invalid("dropping a table deletes its data; confirm with --yes");
     }
 
     @Override

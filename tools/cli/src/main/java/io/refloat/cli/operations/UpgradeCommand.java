@@ -81,7 +81,7 @@ public final class UpgradeCommand {
     @Override
     OperationRequest request(Admin admin) {
       if (!confirmed) {
-        throw new CommandFailure(
+        throw CommandFailure.invalid(
             "after this the cluster cannot go back to an older build; confirm with --yes");
       }
       return OperationRequest.finalizeUpgrade();

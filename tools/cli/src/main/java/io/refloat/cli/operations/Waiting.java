@@ -2,6 +2,7 @@ package io.refloat.cli.operations;
 
 import io.refloat.cli.frame.CommandFailure;
 import io.refloat.cli.frame.Output;
+import io.refloat.cli.frame.Verdict;
 import io.refloat.client.Admin;
 import io.refloat.protocol.admin.Operation;
 import java.time.Duration;
@@ -20,11 +21,12 @@ final class Waiting {
       operation = admin.await(id, BETWEEN_UPDATES);
     }
     OperationView view = OperationView.of(operation);
-    boolean asWanted = operation.getState() == wanted;
-    output.result(view, () -> asWanted ? view.summary() + "." : "");
-    if (!asWanted) {
+    if (operation.getState() != wanted) {
+      output.detailFailure(view);
       throw new CommandFailure(
-          view.summary() + (view.reason() == null ? "" : ": " + view.reason()));
+          view.summary() + (view.reason() == null ? "" : ": " + view.reason()),
+          wanted == Operation.State.COMPLETED ? Verdict.ROLLED_BACK : Verdict.INVALID);
     }
+    output.result(view, () -> view.summary() + ".");
   }
 }

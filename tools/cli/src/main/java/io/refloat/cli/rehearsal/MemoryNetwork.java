@@ -1,5 +1,7 @@
 package io.refloat.cli.rehearsal;
 
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.refloat.environment.Environment;
@@ -56,7 +58,7 @@ final class MemoryNetwork implements Network {
           if (port == null) {
             fail(reply, REFUSED);
           } else {
-            port.serve(method, request, reply);
+            port.serve(method, copied(request), reply);
           }
         });
     return reply;
@@ -81,6 +83,18 @@ final class MemoryNetwork implements Network {
 
   @Override
   public void close() {}
+
+  /** By way of its bytes, so that the code which writes and reads those is compiled too. */
+  @SuppressWarnings("unchecked") // a message's parser makes its own kind
+  private static <M> M copied(M message) {
+    try {
+      return message instanceof MessageLite it
+          ? (M) it.getParserForType().parseFrom(it.toByteArray())
+          : message;
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("a message cannot be read back", e);
+    }
+  }
 
   private static boolean fail(CompletableFuture<?> reply, Status status) {
     return reply.completeExceptionally(status.asRuntimeException());
@@ -128,7 +142,9 @@ final class MemoryNetwork implements Network {
       answered.handle(
           (value, failure) -> {
             TrackedReply.sentOf(answered).complete(true);
-            return failure == null ? reply.complete(value) : fail(reply, route.statusOf(failure));
+            return failure == null
+                ? reply.complete(copied(value))
+                : fail(reply, route.statusOf(failure));
           });
     }
   }

@@ -54,10 +54,12 @@ public final class Rehearsal {
    *
    * @param losses how often it is to be played
    * @param batches written before each loss, each of which leaves a run in every shard
+   * @param rackLosses how often a {@link RackRehearsal} is to be played afterwards
    */
-  public record Script(int losses, int shards, int batches, int valueBytes, int backlog) {
-    public static final Script OF_A_SERVER = new Script(5, 96, 3, 500, 96);
-    public static final Script OF_A_COORDINATOR = new Script(2, 192, 1, 8, 16);
+  public record Script(
+      int losses, int shards, int batches, int valueBytes, int backlog, int rackLosses) {
+    public static final Script OF_A_SERVER = new Script(5, 96, 3, 500, 96, 0);
+    public static final Script OF_A_COORDINATOR = new Script(1, 192, 1, 8, 16, 3);
   }
 
   private final Environment environment;
@@ -70,6 +72,7 @@ public final class Rehearsal {
     this.environment = environment;
     network = new MemoryNetwork(environment);
     storage = new MemoryStorage(environment, MemoryNetwork.CLUSTER_ID);
+    storage.allowPreparedFences();
   }
 
   /** Returns how many recoveries the last coordinator knew of. */

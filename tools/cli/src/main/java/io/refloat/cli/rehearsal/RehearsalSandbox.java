@@ -16,6 +16,9 @@ import java.util.concurrent.TimeoutException;
 public final class RehearsalSandbox {
   private static final Duration LONGEST = Duration.ofMinutes(1);
 
+  /** A rack then has 2,000, and all of them take some 40 MB. */
+  private static final int SHARDS_OF_RACKS = 12_000;
+
   private volatile CompletableFuture<Integer> outcome = new CompletableFuture<>();
   private final Set<Thread> busy = ConcurrentHashMap.newKeySet();
 
@@ -24,6 +27,19 @@ public final class RehearsalSandbox {
 
   /** Returns at once. The result is how many recoveries were played. One play at a time. */
   public CompletableFuture<Integer> play(Rehearsal.Script script) {
+    return play(() -> new Rehearsal(environment).play(script));
+  }
+
+  /** The same for a {@link RackRehearsal}. */
+  public CompletableFuture<Integer> playRackLosses() {
+    return play(() -> new RackRehearsal(environment).play(SHARDS_OF_RACKS));
+  }
+
+  private interface Play {
+    int countRecoveries() throws InterruptedException;
+  }
+
+  private CompletableFuture<Integer> play(Play play) {
     outcome = new CompletableFuture<>();
     Environment.Alarm limit =
         environment.after(LONGEST, () -> outcome.completeExceptionally(new TimeoutException()));
@@ -31,7 +47,7 @@ public final class RehearsalSandbox {
         "rehearsal",
         () -> {
           try {
-            outcome.complete(new Rehearsal(environment).play(script));
+            outcome.complete(play.countRecoveries());
           } catch (InterruptedException e) {
             outcome.completeExceptionally(e);
           }

@@ -31,7 +31,8 @@ final class CatalogCommand extends NodeCommand {
   @Option(
       names = "--snapshot-every",
       paramLabel = "N",
-      description = "The changes between two snapshots (${DEFAULT-VALUE}).")
+      description =
+          "The changes between two snapshots (${DEFAULT-VALUE}), or a 16th of the number of files if that is more.")
   private int snapshotEvery = CatalogSettings.USUAL_SNAPSHOT_EVERY;
 
   @Option(

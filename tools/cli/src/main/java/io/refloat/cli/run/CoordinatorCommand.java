@@ -38,7 +38,7 @@ final class CoordinatorCommand extends NodeCommand {
   /**
    * Off by default. It gains a restart that reads the whole log, which is what {@code drill
    * coordinator-restart} times; what it saves in writing was not measured. It is off because the
-   * log then grows for ever: ten million entries took 16.2 s to read, against 2.7 s from a snapshot
+   * log then grows for ever: ten million entries take 26 s to read, against 4.6 s from a snapshot
    * (docs/benchmarks.md). Turn it on only to measure that. See
    * journal/decisions/coordinator-restart.md.
    */

@@ -83,9 +83,9 @@ final class NodeProcess {
     try {
       var sandbox = new RehearsalSandbox();
       int played = 0;
-      for (int loss = 0; loss < script.losses(); loss++) {
+      for (int loss = 0; loss < script.losses() + script.rackLosses(); loss++) {
         new IdleProcessors(environment).await();
-        played += sandbox.play(script).join();
+        played += (loss < script.losses() ? sandbox.play(script) : sandbox.playRackLosses()).join();
       }
       log.info("Rehearsed {} recoveries in {} ms", played, environment.since(start).toMillis());
     } catch (InterruptedException _) {

@@ -2,8 +2,8 @@ package io.refloat.cli.run;
 
 import io.refloat.cli.frame.StorageOption;
 import io.refloat.cli.rehearsal.Rehearsal;
+import io.refloat.protocol.Beat;
 import io.refloat.protocol.GrpcNetwork;
-import io.refloat.protocol.LingerPolicy;
 import io.refloat.server.ServerIdentity;
 import io.refloat.server.ServerSettings;
 import io.refloat.server.StorageServer;
@@ -41,10 +41,9 @@ final class ServerCommand extends NodeCommand {
       names = "--gather-ms",
       paramLabel = "N",
       description =
-          "The longest that small writes wait to share an append, when several clients have hundreds"
-              + " of requests outstanding. Each client calls about this often, so more saves"
-              + " processor time at both ends. From 0 to 60. Default: 30.")
-  private long gatherMillis = LingerPolicy.LONGEST_GAP.toMillis();
+          "The longest that small writes wait to share an append, if no caller is blocked on them."
+              + " More saves processor time in servers and file nodes. From 0 to 60. Default: 10.")
+  private long gatherMillis = Beat.USUAL.toMillis();
 
   @Option(
       names = "--flush-memory-mb",
@@ -77,6 +76,19 @@ final class ServerCommand extends NodeCommand {
           "Flush a shard whose oldest unflushed edit is this old, or up to a quarter older. Default: 1800.")
   private @Nullable Integer flushAgeSeconds;
 
+  /**
+   * Off by default. It saves rewrites, and lets a drill's small shards keep the seven files of a
+   * large one. It is off because each file may cost a read a trip to storage. Turn it on for such a
+   * drill, or for tables that are hardly read. See journal/decisions/data-at-rest.md.
+   */
+  @Option(
+      names = "--uncompacted-files",
+      paramLabel = "N",
+      description =
+          "A shard with at most this many files is not compacted for their number."
+              + " More means fewer rewrites and slower reads. From 0 to 14. Default: 0.")
+  private int uncompactedFiles;
+
   @Option(
       names = "--split-ahead-kb",
       paramLabel = "N",
@@ -99,6 +111,7 @@ final class ServerCommand extends NodeCommand {
     if (Runtime.getRuntime().availableProcessors() > 2) {
       network.usePortLoops();
     }
+    network.runLogBesideClients();
     ServerSettings settings = settings();
     network.offerToRelayAt(settings.identity().advertised());
     SharedStorage storage =
@@ -128,6 +141,7 @@ final class ServerCommand extends NodeCommand {
     return usual
         .withTimeouts(timeouts.get())
         .withGather(Duration.ofMillis(gatherMillis))
+        .withUncompactedFiles(uncompactedFiles)
         .withAhead(
             new CheckpointPolicy((long) splitAheadKib << 10, Duration.ofMillis(splitAheadMillis)))
         .withFlush(

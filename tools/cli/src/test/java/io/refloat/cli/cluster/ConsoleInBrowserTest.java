@@ -2,9 +2,11 @@ package io.refloat.cli.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ObjectArrays;
+import com.google.protobuf.ByteString;
 import com.sun.net.httpserver.HttpServer;
 import io.refloat.cli.Invocation;
 import io.refloat.localcluster.LocalCluster;
@@ -13,6 +15,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -186,6 +189,59 @@ class ConsoleInBrowserTest {
       browser.run("location.hash = arguments[0] + encodeURIComponent(arguments[1])", page, ATTACK);
       browser.awaitText("main", page.startsWith("operation") ? "malformed" : "No ");
       assertUnharmed();
+    }
+  }
+
+  @Test
+  void theHeaviestCallerTableAndRowAreNamedAsTextHereAndByTop() throws Exception {
+    refloat("table", "create", "hammered", "--family=f");
+    String caller = "<img src=x onerror=pwned=1>\u202e";
+    var key = ByteString.copyFromUtf8(ATTACK).concat(ByteString.fromHex("ff001b"));
+    String shownCaller = "<img src=x onerror=pwned=1><U+202E>";
+
+    try (var _ = Hammer.on(folder, caller, "hammered", key)) {
+      browser.open(console + "/#top");
+      browser.awaitText("#callers tbody tr:first-child", shownCaller, "hammered", " ms");
+      browser.awaitText("#tables tbody tr:first-child", "hammered", shownCaller);
+      browser.awaitText("#rows tbody tr:first-child", ATTACK + "\\xff\\x00\\x1b", shownCaller);
+      assertUnharmed();
+      browser.screenshot("top");
+      browser.emulateWidth(375);
+      assertNothingIsCutOff("phone-top");
+
+      JsonNode row = refloat("top", "--by=row", "--json").json().get(0);
+      assertThat(row.get("name").asText()).isEqualTo(ATTACK + "\\xff\\x00\\x1b");
+      assertThat(row.get("caller").asText()).isEqualTo(caller);
+      assertThat(refloat("top").out().lines().toList().get(1)).startsWith(shownCaller);
+      assertThat(refloat("top", "--by=table", "--json").json().get(0).get("name").asText())
+          .isEqualTo("hammered");
+    }
+  }
+
+  @Test
+  void whileRequestsAreSlowTheHeadlineSaysSoAndNamesTheHeaviestThere() throws Exception {
+    refloat("table", "create", "sluggish", "--family=f");
+    LocalCluster cluster = LocalCluster.open(folder);
+    cluster.refresh();
+    var fileNodes = cluster.layout().withRole(Role.FILE_NODE);
+    browser.open(console);
+
+    try (var _ = Hammer.on(folder, "batch", "sluggish", ByteString.copyFromUtf8("row"))) {
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(
+              () -> {
+                cluster.pause(fileNodes);
+                try {
+                  Thread.sleep(150);
+                } finally {
+                  cluster.resume(fileNodes);
+                }
+                return browser.text("#verdict").contains("“batch” on sluggish");
+              });
+      assertThat(browser.text(".summary.warning h1")).contains("requests are slow");
+      browser.awaitText("#slow tbody", "batch", "sluggish");
+      browser.screenshot("slow");
     }
   }
 

@@ -12,9 +12,9 @@ import io.grpc.MethodDescriptor;
 import io.grpc.ServiceDescriptor;
 import io.grpc.Status;
 import io.refloat.cli.Invocation;
+import io.refloat.cli.TestClients;
 import io.refloat.cli.cluster.Stranger.Protocol;
 import io.refloat.client.BulkLoad;
-import io.refloat.client.ClientOptions;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.RefloatException;
@@ -47,6 +47,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeSet;
@@ -119,6 +120,31 @@ class SecureClusterTest {
   }
 
   @Test
+  void topAndTheConsoleShowABusyRowsKeyOnlyToThoseWhoMayRead() throws IOException {
+    var console =
+        Address.parse(
+            succeed("status --json").json().get("console").asText().replace("https://", ""));
+    String inHex = HexFormat.of().formatHex("private-key".getBytes(UTF_8));
+    await()
+        .atMost(LONG)
+        .untilAsserted(
+            () -> {
+              succeed("put t private-key f:q x");
+              assertThat(as("read-only", "top --by row --last 1m").out()).contains("private-key");
+              var reader = Stranger.holding(of(AccessRole.READ_ONLY), of(AccessRole.READ_ONLY));
+              assertThat(reader.get(console, "/api/top?seconds=60")).contains(inHex);
+
+              assertThat(as("monitor", "top --by row --last 1m").out())
+                  .contains("(hidden)")
+                  .doesNotContain("private-key");
+              var monitor = Stranger.holding(of(AccessRole.MONITOR), of(AccessRole.MONITOR));
+              assertThat(monitor.get(console, "/api/top?seconds=60"))
+                  .contains("\"key_is_hidden\":true")
+                  .doesNotContain(inHex);
+            });
+  }
+
+  @Test
   void eachRoleOfTheCommandLineCanDoWhatItIsNamedFor() {
     assertThat(as("monitor", "op list").exitCode()).isZero();
     assertThat(as("monitor", "catalog status").exitCode()).isZero();
@@ -137,7 +163,7 @@ class SecureClusterTest {
     var coordinators = cluster().layout().coordinators();
     String place = folder.resolve("backups").toString();
     succeed("table create loaded --family f --shards 2");
-    try (var client = RefloatClient.connect(coordinators, ClientOptions.DEFAULT, credentials);
+    try (var client = RefloatClient.connect(coordinators, TestClients.OPTIONS, credentials);
         BulkLoad load = client.beginBulkLoad("loaded")) {
       load.put("1", "f", "q", "low").put("e", "f", "q", "high").commit();
       client.table("loaded").write(RowChange.of("7").put("f", "q", "unflushed"));
@@ -154,10 +180,28 @@ class SecureClusterTest {
   }
 
   @Test
+  void anOwnerExportsItsOwnSnapshot() {
+    Path to = folder.resolve("exported");
+    succeed("certs issue team --role read-write --dir " + authority().root());
+    succeed("table create team.t --family f");
+    succeed("put team.t row f:q own");
+    succeed("snapshot create team.t of-team");
+    succeed("grant team own team.*");
+    try {
+      Invocation export = as("team", "snapshot export of-team --to " + to);
+
+      assertThat(export.out()).as(export.err()).contains("Exported 1 cell");
+      assertThat(succeed("table list").out()).doesNotContain("export-");
+    } finally {
+      succeed("revoke team team.*");
+    }
+  }
+
+  @Test
   void aDeniedWriteFailsAtOnceAndIsKnownToHaveDoneNothing() {
     var credentials = TlsCredentials.read(of(AccessRole.READ_ONLY));
     var coordinators = cluster().layout().coordinators();
-    try (var client = RefloatClient.connect(coordinators, ClientOptions.DEFAULT, credentials)) {
+    try (var client = RefloatClient.connect(coordinators, TestClients.OPTIONS, credentials)) {
       assertThatThrownBy(() -> client.table("t").write(RowChange.of("row").deleteRow()))
           .isInstanceOfSatisfying(
               RefloatException.class,
@@ -244,7 +288,7 @@ class SecureClusterTest {
     try (var admin =
         RefloatClient.connect(
             cluster().layout().coordinators(),
-            ClientOptions.DEFAULT,
+            TestClients.OPTIONS,
             TlsCredentials.read(of(AccessRole.ADMIN)))) {
       admin.admin().run(OperationRequest.splitShard("keyed", ByteString.copyFromUtf8("customer")));
     }
@@ -255,6 +299,32 @@ class SecureClusterTest {
     assertThat(reader.get(port, search + "keyed")).contains("customer");
     assertThat(monitor.get(port, search + "keyed")).contains("keyed").doesNotContain("customer");
     assertThat(monitor.get(port, search + "customer")).doesNotContain("keyed");
+  }
+
+  @Test
+  void theConsoleShowsKeysOnlyToOneWhoMayReadEveryTableAndTakesNoChangeFromAnOwner()
+      throws Exception {
+    Address port = cluster().layout().coordinators().getFirst().http().orElseThrow();
+    var owner = Stranger.holding(of(AccessRole.READ_WRITE), of(AccessRole.READ_WRITE));
+    var reader = Stranger.holding(of(AccessRole.READ_ONLY), of(AccessRole.READ_ONLY));
+    succeed("table create unowned --family f");
+    succeed("shard split unowned private-key");
+    String search = "/api/operations?ended=1&search=unowned";
+    succeed("grant read-write own owned");
+    succeed("grant read-only read *");
+    succeed("access enforce --yes");
+    try {
+      await().atMost(LONG).until(() -> owner.get(port, "/api/shards").startsWith("HTTP/1.1 403"));
+      assertThat(owner.get(port, search)).contains("unowned").doesNotContain("private-key");
+      assertThat(reader.get(port, search)).contains("private-key");
+      assertThat(owner.post(port, "/api/snapshot?action=create&token=k&table=unowned&snapshot=s"))
+          .startsWith("HTTP/1.1 403");
+    } finally {
+      succeed("access relax --yes");
+      succeed("revoke read-write owned");
+      succeed("revoke read-only *");
+      await().atMost(LONG).until(() -> owner.get(port, "/api/shards").startsWith("HTTP/1.1 200"));
+    }
   }
 
   @Test
@@ -337,6 +407,10 @@ class SecureClusterTest {
 
   @Test
   void everyNodeIsReadyAndEveryMetricThatWeShipARuleOrAPanelForExists() {
+    succeed(
+        "backup schedule set site --table t --every 1d --keep 1d --to "
+            + folder.resolve("backups"));
+    succeed("limit set --table t --space 1TB");
     // A shard has a series only once a heartbeat has reported it as busy.
     await().atMost(LONG).untilAsserted(this::assertThatEveryMetricExistsUnderLoad);
   }

@@ -7,7 +7,7 @@ import static org.awaitility.Awaitility.await;
 import io.refloat.cli.ChildJvm;
 import io.refloat.cli.Invocation;
 import io.refloat.cli.Main;
-import io.refloat.client.ClientOptions;
+import io.refloat.cli.TestClients;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.RowChange;
 import io.refloat.localcluster.LocalCluster;
@@ -125,7 +125,7 @@ class ExportProcessTest {
 
   private RefloatClient connect() throws IOException {
     return RefloatClient.connect(
-        LocalCluster.open(folder).layout().coordinators(), ClientOptions.DEFAULT);
+        LocalCluster.open(folder).layout().coordinators(), TestClients.OPTIONS);
   }
 
   private Process startScan() throws IOException {

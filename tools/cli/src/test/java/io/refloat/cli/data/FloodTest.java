@@ -7,8 +7,8 @@ import com.google.protobuf.ByteString;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;
+import io.refloat.cli.TestClients;
 import io.refloat.client.Cells;
-import io.refloat.client.ClientOptions;
 import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
@@ -76,7 +76,7 @@ class FloodTest {
     cluster.up(_ -> {});
     clients =
         Stream.generate(
-                () -> RefloatClient.connect(cluster.layout().coordinators(), ClientOptions.DEFAULT))
+                () -> RefloatClient.connect(cluster.layout().coordinators(), TestClients.OPTIONS))
             .limit(CLIENTS)
             .toList();
     incarnation = clients.getFirst().admin().status().getServers(0).getIncarnation();

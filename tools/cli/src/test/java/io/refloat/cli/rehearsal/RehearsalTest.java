@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 class RehearsalTest {
-  private static final Rehearsal.Script BRIEF = new Rehearsal.Script(1, 4, 1, 8, 8);
+  private static final Rehearsal.Script BRIEF = new Rehearsal.Script(1, 4, 1, 8, 8, 0);
 
   @Test
   @Timeout(120)
@@ -26,6 +26,12 @@ class RehearsalTest {
         thread.join();
       }
     }
+  }
+
+  @Test
+  @Timeout(120)
+  void twoRacksAreRecoveredOneByAStandby() {
+    assertThat(new RehearsalSandbox().playRackLosses().join()).isGreaterThanOrEqualTo(16);
   }
 
   @Test

@@ -55,7 +55,14 @@ final class FixtureCluster implements AutoCloseable {
       run("file-node", rack, 6210, disk("file-node", rack));
     }
     for (int rack : RACKS) {
-      run("server", rack, 6410, "--coordinators=" + coordinator(), "--split-ahead-kb=256");
+      run(
+          "server",
+          rack,
+          6410,
+          "--coordinators=" + coordinator(),
+          "--split-ahead-kb=256",
+          // A flush or a new file brings a checkpoint within a few, and the tail must stay.
+          "--split-ahead-interval-ms=15000");
     }
     run("coordinator", 1, 6310, "--snapshot-every=40", "--auto-balance=false");
   }

@@ -1,11 +1,15 @@
 package io.refloat.cli.upgrade;
 
+import static com.google.common.base.Preconditions.checkState;
 import static com.google.protobuf.ByteString.copyFromUtf8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Longs;
 import com.google.common.primitives.Shorts;
 import com.google.protobuf.ByteString;
+import io.refloat.backup.BackupId;
+import io.refloat.backup.BackupLocation;
+import io.refloat.backup.BackupRepository;
 import io.refloat.client.Admin;
 import io.refloat.client.BulkLoad;
 import io.refloat.client.Family;
@@ -15,8 +19,10 @@ import io.refloat.client.Row;
 import io.refloat.client.RowChange;
 import io.refloat.client.Scan;
 import io.refloat.client.ShardInfo;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -27,6 +33,12 @@ import java.util.stream.Stream;
  * backup, a clone that has been dropped, and one that has lost a range.
  */
 record FixtureCopies(RefloatClient client, Path folder) {
+  static final List<String> PAGED_ROWS = List.of("0", "5", "9");
+
+  static final String BUSY_VALUE = "too much to hand over ".repeat(7_000);
+
+  private static final String BUSY = "busy";
+  private static final String PAGED = "paged";
   private static final String SERIES = "series";
   private static final String CUT = "series-cut";
   private static final long FIRST_POINT_MICROS = 1_600_000_000_000_000L;
@@ -80,6 +92,66 @@ record FixtureCopies(RefloatClient client, Path folder) {
     while (!Admin.hasEnded(admin.operation(move))) {
       client.table(CUT).increment(copyFromUtf8("moving"), "m", ByteString.EMPTY, 1);
     }
+  }
+
+  /**
+   * From version 13 on: an undo that refers to a closing checkpoint, if a write falls between the
+   * flush and the close.
+   */
+  void truncateWhileBusy() {
+    Admin admin = client.admin();
+    if (admin.snapshots().stream().noneMatch(it -> it.getTable().equals(BUSY))) {
+      admin.run(OperationRequest.createTable(BUSY, List.of(Family.named("m")), List.of()));
+    }
+    RowChange large = RowChange.of(BUSY).put("m", "q", BUSY_VALUE);
+    client.table(BUSY).write(large);
+    long truncation = admin.submit(OperationRequest.truncateTable(BUSY));
+    while (!Admin.hasEnded(admin.operation(truncation))) {
+      client.table(BUSY).write(large);
+    }
+  }
+
+  /** The values in any such undo. */
+  List<String> broughtBackFromBusy() {
+    Admin admin = client.admin();
+    String undo =
+        admin.snapshots().stream()
+            .filter(it -> it.getTable().equals(BUSY))
+            .findAny()
+            .orElseThrow()
+            .getName();
+    admin.run(OperationRequest.cloneTable(undo, "was-busy"));
+    return client.table("was-busy").get(BUSY).orElseThrow().cells().stream()
+        .map(it -> it.value().toStringUtf8())
+        .toList();
+  }
+
+  /** From version 13 on: a backup in pages, for which long keys suffice, and a schedule. */
+  void writePagesAndSchedule() throws InterruptedException {
+    Admin admin = client.admin();
+    List<ByteString> keys =
+        IntStream.range(10, 90).mapToObj(it -> copyFromUtf8(it + "-".repeat(4_000))).toList();
+    admin.run(OperationRequest.createTable(PAGED, List.of(Family.named("m")), keys));
+    PAGED_ROWS.forEach(it -> client.table(PAGED).write(RowChange.of(it).put("m", "q", it)));
+    Duration never = Duration.ofDays(36_500);
+    admin.run(
+        OperationRequest.setBackupSchedule(
+            PAGED, List.of(PAGED), never, never, backups().toString()));
+    while (admin.status().getBackupSchedules(0).getBackedUpMicros() == 0) {
+      Thread.sleep(50);
+    }
+    admin.run(OperationRequest.dropTable(PAGED).purging());
+  }
+
+  /** The keys of the table that the schedule has backed up. */
+  List<String> broughtBackFromPages() throws IOException {
+    checkState(client.admin().status().getBackupSchedules(0).getBackedUpMicros() != 0);
+    try (BackupRepository place = new BackupLocation(backups().toString()).open()) {
+      BackupId id = place.list().getLast().id();
+      checkState(place.manifest(id).getPagesCount() > 1, "the backup has no pages");
+      client.admin().run(OperationRequest.restoreBackup(id.name(), backups().toString(), PAGED));
+    }
+    return rowsOf(PAGED).stream().map(it -> it.key().toStringUtf8()).toList();
   }
 
   boolean arePresent() {

@@ -16,6 +16,7 @@ import io.refloat.protocol.admin.Operation;
 import io.refloat.protocol.admin.ServerStatus;
 import io.refloat.storage.FileReader;
 import io.refloat.storage.SharedStorage;
+import io.refloat.storage.StorageException;
 import io.refloat.storage.StoragePath;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -75,10 +76,12 @@ final class FixtureWriter {
       admin.run(OperationRequest.splitShard(PLAIN, copyFromUtf8("10-g")));
       admin.run(OperationRequest.mergeShards(AGEING, admin.shards(AGEING).get(1).start()));
       new FixtureCopies(client, folder).write();
+      new FixtureCopies(client, folder).writePagesAndSchedule();
       var changes = new FixtureChanges(client);
       changes.createTables();
       changes.write("flushed");
       changes.flush();
+      new FixtureLimits(admin).writeFirst();
       return flushed;
     }
   }
@@ -94,6 +97,10 @@ final class FixtureWriter {
       cells.writeBrief(client);
       awaitExpiry(client);
       new FixtureCopies(client, folder).load();
+      // A closing checkpoint's id begins so. Any later, these writes would checkpoint the tail.
+      while (storage.list("ahead/4611", "", 1).isEmpty()) {
+        new FixtureCopies(client, folder).truncateWhileBusy();
+      }
       List<String> inRuns = cells.write(client, "runs", Instant.now().minus(SECOND_RUN_AGO));
       FixtureCells.delete(client, "runs");
       new FixtureChanges(client).write("runs");
@@ -104,6 +111,7 @@ final class FixtureWriter {
       new FixtureChanges(client).write("tail");
       awaitExpiry(client);
       new FixtureCopies(client, folder).writeBatchAndMove();
+      new FixtureLimits(client.admin()).writeLast();
       List<String> listing = FixtureArchive.listingOf(client);
       cells.check(listing);
       crashAmidASplitAndARecovery(cluster, client.admin());
@@ -192,6 +200,7 @@ final class FixtureWriter {
     checkState(shareIn(sorted + runs, inTail) == 0, "the logs' tails have been copied");
     checkState(
         !files(storage, "procedures/snapshot/").isEmpty(), "the coordinator has no snapshot");
+    checkState(!files(storage, "snapshots/").isEmpty(), "no snapshot of a table is in manifests");
   }
 
   /** Cells of the first run must then show only because the step did not age them. */
@@ -215,8 +224,14 @@ final class FixtureWriter {
   private static String files(SharedStorage storage, String prefix) {
     var bytes = new StringBuilder();
     for (StoragePath path : storage.list(prefix, "", 1_000)) {
-      FileReader file = storage.openFile(path);
-      bytes.append(ISO_8859_1.decode(file.read(0, (int) file.length())));
+      try {
+        FileReader file = storage.openFile(path);
+        bytes.append(ISO_8859_1.decode(file.read(0, (int) file.length())));
+      } catch (StorageException e) {
+        if (e.reason() != StorageException.Reason.NOT_FOUND) {
+          throw e; // otherwise a later checkpoint has replaced it
+        }
+      }
     }
     return bytes.toString();
   }

@@ -59,9 +59,16 @@ class StoredClusterTest {
       cluster.killAll();
       cluster.start();
       assertShows(client, stored, "after a compaction and another crash");
+      if (versionOf(fixture) >= FixtureLimits.SINCE_VERSION) {
+        assertThat(new FixtureLimits(client.admin()).found()).isEqualTo(FixtureLimits.written());
+      }
       var copies = new FixtureCopies(client, folder);
       if (copies.arePresent()) {
         assertThat(copies.broughtBack()).containsOnly(copies.original());
+      }
+      if (versionOf(fixture) >= 13) {
+        assertThat(copies.broughtBackFromPages()).isEqualTo(FixtureCopies.PAGED_ROWS);
+        assertThat(copies.broughtBackFromBusy()).containsExactly(FixtureCopies.BUSY_VALUE);
       }
       assertThat(client.admin().check().getViolationsList()).isEmpty();
     }

@@ -17,11 +17,14 @@ import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.ReentrantLock;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.FileInfo;
@@ -46,7 +49,7 @@ final class CatalogStateMachine extends BaseStateMachine {
   private final CatalogState state;
   private final RaftFolder folder;
   private final RaftLogDirectorySync logNames;
-  private final int snapshotEvery;
+  private final SnapshotSchedule schedule;
   private final Environment environment;
   private final Runnable onLeadershipChange;
   private final RunFailure failure;
@@ -75,7 +78,7 @@ final class CatalogStateMachine extends BaseStateMachine {
     this.state = found == null ? new CatalogState() : found.load();
     this.folder = disk.folder();
     this.logNames = new RaftLogDirectorySync(folder);
-    this.snapshotEvery = snapshotEvery;
+    this.schedule = new SnapshotSchedule(snapshotEvery);
     this.environment = environment;
     this.onLeadershipChange = onLeadershipChange;
     this.failure = failure;
@@ -115,7 +118,7 @@ final class CatalogStateMachine extends BaseStateMachine {
       configurationWhenApplied = configuration;
       changesSinceSnapshot +=
           Math.max(entry.getStateMachineLogEntry().getLogData().size() / BYTES_OF_A_CHANGE, 1);
-      if (changesSinceSnapshot >= snapshotEvery && mayBeginToWrite()) {
+      if (mayBeginToWrite() && isSnapshotDue()) {
         writer = environment.startDedicated("catalog-snapshot", freeze());
       }
       return CompletableFuture.completedFuture(reply);
@@ -204,6 +207,24 @@ final class CatalogStateMachine extends BaseStateMachine {
     }
   }
 
+  private boolean isSnapshotDue() {
+    int names = state.namespace().size();
+    if (!schedule.hasEnough(changesSinceSnapshot, names)) {
+      return false;
+    }
+    List<RaftPeerId> members =
+        configuration.getConfigurationEntry().getPeersList().stream()
+            .map(peer -> RaftPeerId.valueOf(peer.getId()))
+            .sorted(Comparator.comparing(RaftPeerId::toString))
+            .toList();
+    return schedule.isDue(
+        changesSinceSnapshot,
+        names,
+        members.indexOf(getId()),
+        members.size(),
+        environment.wallMicros());
+  }
+
   private boolean mayBeginToWrite() {
     Thread last = writer;
     return !closed && (last == null || !last.isAlive());
@@ -242,7 +263,9 @@ final class CatalogStateMachine extends BaseStateMachine {
       // Some log stays, so that a follower that is only a little behind need not copy everything.
       RaftLog raftLog = getServer().join().getDivision(RaftNames.GROUP).getRaftLog();
       raftLog.purge(
-          Math.max(file.last().index() - snapshotEvery, older == null ? 0 : older.last().index()));
+          Math.max(
+              file.last().index() - schedule.leastChanges(),
+              older == null ? 0 : older.last().index()));
     } catch (IOException | RuntimeException e) {
       if (!closed) {
         log.error("Cannot write {}; the log is kept instead", file.path(), e);

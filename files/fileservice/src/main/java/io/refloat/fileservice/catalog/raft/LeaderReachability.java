@@ -16,7 +16,12 @@ import java.util.Set;
  */
 final class LeaderReachability {
   private static final long EVERY_NANOS = Duration.ofMillis(500).toNanos();
-  private static final long PATIENCE_NANOS = 4 * EVERY_NANOS;
+
+  /**
+   * A follower that has reached nobody for this long says so, and its leader waits longer. So it
+   * must not grow with a member's own timeout.
+   */
+  static final Duration PATIENCE = Duration.ofNanos(4 * EVERY_NANOS);
 
   /** The first and the last of a follower's answers in a row since it last called. */
   private record Answers(long firstNanos, long lastNanos) {}
@@ -65,7 +70,7 @@ final class LeaderReachability {
                   Answers it = uncalled.get(member);
                   return it != null
                       && nowNanos - it.lastNanos <= slack.toNanos()
-                      && it.lastNanos - it.firstNanos > PATIENCE_NANOS + slack.toNanos();
+                      && it.lastNanos - it.firstNanos > PATIENCE.plus(slack).toNanos();
                 })
             .toList();
     return unable.size() > members.size() / 2 && !unelectable.containsAll(unable);

@@ -195,7 +195,7 @@ final class RaftPeers {
     if (callBacks.takeTurn(environment.nanos())) {
       var request = TermRequest.newBuilder().setFollower(self.toString()).build();
       reach(leader, request);
-      if (!hasReachedWithin(leader, quick())) {
+      if (!hasReachedWithin(leader, LeaderReachability.PATIENCE.dividedBy(2))) {
         roster.get().everyone().stream()
             .filter(it -> !it.equals(self) && !it.equals(leader))
             .forEach(it -> reach(it, TermRequest.getDefaultInstance()));
@@ -220,7 +220,7 @@ final class RaftPeers {
   /** Whether this follower's own calls have lately reached too few members to elect it. */
   boolean cannotCallEnough() {
     return reachedNanos.keySet().stream()
-            .filter(it -> hasReachedWithin(it, quick().multipliedBy(2)))
+            .filter(it -> hasReachedWithin(it, LeaderReachability.PATIENCE))
             .count()
         < othersNeeded();
   }

@@ -1,5 +1,7 @@
 package io.refloat.fileservice.catalog.state;
 
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import io.refloat.fileservice.catalog.state.NamespaceEntry.StoredFile;
 import io.refloat.fileservice.catalog.state.NamespaceEntry.StoredLog;
 import io.refloat.fileservice.catalog.state.StoredSegment.Open;
@@ -28,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CatalogWire {
   private static final int MAX_COPIES = 16;
+
+  /** Millions of segments share a few thousand. */
+  private static final Interner<List<String>> LISTS_OF_NODES = Interners.newWeakInterner();
 
   private CatalogWire() {}
 
@@ -148,7 +153,7 @@ public final class CatalogWire {
       nodes[i] = nodeName(names.get(i));
       require(names.indexOf(nodes[i]) == i, "a segment has two copies on one node");
     }
-    return List.of(nodes);
+    return LISTS_OF_NODES.intern(List.of(nodes));
   }
 
   static String name(String ofWhat, String name) {

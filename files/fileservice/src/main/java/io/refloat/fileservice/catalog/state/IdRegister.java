@@ -1,7 +1,9 @@
 package io.refloat.fileservice.catalog.state;
 
 import io.refloat.fileservice.segment.SegmentId;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +17,10 @@ final class IdRegister {
   /** More than one, so that forgetting keeps up; few, so that no change takes long. */
   private static final int FORGOTTEN_AT_A_TIME = 4;
 
-  private final Map<SegmentId, String> paths;
+  /** One table of millions would take most of a second to double, on all members at once. */
+  private static final int TABLES = 256;
+
+  private final List<Map<SegmentId, String>> tables = new ArrayList<>();
   private final FreezableMap<SegmentId, Boolean> dropped = new FreezableMap<>();
   private int firstEra;
   private int era;
@@ -23,7 +28,9 @@ final class IdRegister {
   IdRegister(int firstEra, int era, int expectedIds) {
     this.firstEra = firstEra;
     this.era = era;
-    this.paths = HashMap.newHashMap(expectedIds);
+    while (tables.size() < TABLES) {
+      tables.add(HashMap.newHashMap(expectedIds / TABLES));
+    }
   }
 
   int firstEra() {
@@ -46,16 +53,16 @@ final class IdRegister {
   }
 
   @Nullable String pathOf(SegmentId id) {
-    return paths.get(id);
+    return paths(id).get(id);
   }
 
   boolean isUsable(SegmentId id) {
-    return isOurs(id) && !hasExpired(id) && !paths.containsKey(id) && dropped.get(id) == null;
+    return isOurs(id) && !hasExpired(id) && !paths(id).containsKey(id) && dropped.get(id) == null;
   }
 
   /** Whether the id is not registered, and never will be. */
   boolean isGarbage(SegmentId id) {
-    return isOurs(id) && !paths.containsKey(id) && (hasExpired(id) || dropped.get(id) != null);
+    return isOurs(id) && !paths(id).containsKey(id) && (hasExpired(id) || dropped.get(id) != null);
   }
 
   /** A catalog begins at a random era, so that it never collects what another catalog stored. */
@@ -64,11 +71,11 @@ final class IdRegister {
   }
 
   void register(SegmentId id, String path) {
-    paths.put(id, path);
+    paths(id).put(id, path);
   }
 
   void drop(SegmentId id) {
-    paths.remove(id);
+    paths(id).remove(id);
     if (!hasExpired(id)) {
       dropped.put(id, true);
     }
@@ -78,6 +85,11 @@ final class IdRegister {
         dropped.remove(oldest.getKey());
       }
     }
+  }
+
+  /** By the highest bits, since a table goes by the lowest. */
+  private Map<SegmentId, String> paths(SegmentId id) {
+    return tables.get((int) (id.random() >>> (Long.SIZE - Integer.numberOfTrailingZeros(TABLES))));
   }
 
   private boolean hasExpired(SegmentId id) {

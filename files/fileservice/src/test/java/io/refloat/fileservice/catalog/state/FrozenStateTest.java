@@ -3,13 +3,18 @@ package io.refloat.fileservice.catalog.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.refloat.fileservice.catalog.state.StoredSegment.Sealed;
+import io.refloat.fileservice.segment.CopyDigests;
 import io.refloat.protocol.files.group.BeginEra;
 import io.refloat.protocol.files.group.Command;
 import io.refloat.protocol.files.group.SnapshotBlock;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -86,6 +91,33 @@ class FrozenStateTest {
     assertThat(actual.nodes().byName()).isEqualTo(expected.nodes().byName());
     assertThat(actual.generations()).isEqualTo(expected.generations());
     assertThat(blocksOf(actual)).isEqualTo(blocksOf(expected));
+    assertIndexesItsNames(actual.namespace());
+    assertIndexesItsNames(expected.namespace());
+  }
+
+  private static void assertIndexesItsNames(Namespace names) {
+    var byNodes = new HashMap<List<String>, Set<Sealed>>();
+    var digests = new HashMap<String, long[]>();
+    for (var named : names.list("", "", Integer.MAX_VALUE)) {
+      for (StoredSegment segment : named.getValue().segments()) {
+        if (segment instanceof Sealed sealed && !sealed.frames().isEmpty()) {
+          byNodes.computeIfAbsent(sealed.nodes(), _ -> new HashSet<>()).add(sealed);
+          for (String node : sealed.nodes()) {
+            long[] ofNode = digests.computeIfAbsent(node, _ -> new long[CopyDigests.SLICES]);
+            ofNode[CopyDigests.sliceOf(sealed.id())] +=
+                CopyDigests.of(sealed.id(), sealed.frames().length());
+          }
+        }
+      }
+    }
+    assertThat(names.placements()).hasSameSizeAs(byNodes.keySet()).isNotEmpty();
+    for (Placement placement : names.placements()) {
+      List<Sealed> segments = names.segmentsOn(placement.nodes());
+      assertThat(Set.copyOf(segments)).isEqualTo(byNodes.get(placement.nodes()));
+      assertThat(placement.bytes())
+          .isEqualTo(segments.stream().mapToLong(it -> it.frames().length()).sum());
+    }
+    digests.forEach((node, ofNode) -> assertThat(names.digestsOf(node)).isEqualTo(ofNode));
   }
 
   private static List<SnapshotBlock> blocksOf(CatalogState state) {

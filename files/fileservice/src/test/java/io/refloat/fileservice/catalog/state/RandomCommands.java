@@ -5,6 +5,7 @@ import io.refloat.protocol.files.Extent;
 import io.refloat.protocol.files.Id;
 import io.refloat.protocol.files.Segment;
 import io.refloat.protocol.files.group.Command;
+import io.refloat.protocol.files.group.FileBatch;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -16,8 +17,22 @@ public record RandomCommands(Random random, int era) {
     int number = random.nextInt(5_000);
     String path = "name-" + number;
     Id log = Id.newBuilder().setEra(era).setRandom(number).build();
-    switch (random.nextInt(14)) {
+    switch (random.nextInt(16)) {
       case 0, 1 -> command.getCommitFileBuilder().setPath(path).setFile(sealed(number, 0));
+      case 13 ->
+          command
+              .getMoveCopiesBuilder()
+              .setSegment(open(number, 0).getId())
+              .addExpected("node-" + number % 500)
+              .addNodes("node-" + random.nextInt(500))
+              .addNodes("spare");
+      case 14 -> {
+        FileBatch.Builder batch = command.getFileBatchBuilder();
+        Segment.Builder file = sealed(number, 0);
+        file.getCopiesBuilder(0).setNode("node-" + number % 500); // where a move expects it
+        batch.addCommandsBuilder().getDeleteBuilder().setPath(path).setId(log);
+        batch.addCommandsBuilder().getCommitFileBuilder().setPath(path).setFile(file);
+      }
       case 2 -> command.getCreateLogBuilder().setPath(path).setLog(log);
       case 3 ->
           command.getAddSegmentsBuilder().setPath(path).setLog(log).addSegments(open(number, 1));

@@ -7,10 +7,16 @@ import io.refloat.fileservice.catalog.state.StoredSegment.Open;
 import io.refloat.fileservice.catalog.state.StoredSegment.Sealed;
 import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.protocol.files.group.Command;
+import io.refloat.simulation.SimulatedNode;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Looks behind the catalog, at the disks. The listed copies that a segment really has may become
@@ -22,6 +28,10 @@ final class CopyAudit {
 
   private final SimulatedFileService service;
   private final CatalogState committed = new CatalogState();
+
+  /** The processes that each open segment's nodes ran when it was first seen. */
+  private Map<SegmentId, List<SimulatedNode>> creators = Map.of();
+
   private Map<SegmentId, Long> lastCounts = Map.of();
   private int applied;
   private int tamperings;
@@ -40,17 +50,41 @@ final class CopyAudit {
   /** Whether some open segment may have been written to, and lies in fewer than three racks. */
   boolean seesNarrowSegmentInUse() {
     catchUp();
+    return openSegments().anyMatch(open -> !open.unused() && racksOf(open) < 3);
+  }
+
+  /**
+   * Those with an open segment that may have been written to, all of whose nodes have restarted.
+   */
+  Set<String> logsWithoutWitness() {
+    catchUp();
+    return openSegments()
+        .filter(it -> !it.unused() && Collections.disjoint(creatorsOf(it), processesOf(it)))
+        .map(it -> Objects.requireNonNull(committed.namespace().pathOf(it.id())))
+        .collect(Collectors.toSet());
+  }
+
+  private Stream<Open> openSegments() {
     return committed.namespace().list("", "", Integer.MAX_VALUE).stream()
         .flatMap(named -> named.getValue().segments().stream())
-        .anyMatch(it -> it instanceof Open open && !open.unused() && racksOf(open) < 3);
+        .filter(Open.class::isInstance)
+        .map(Open.class::cast);
+  }
+
+  private List<SimulatedNode> creatorsOf(Open segment) {
+    return creators.getOrDefault(segment.id(), processesOf(segment));
+  }
+
+  private List<SimulatedNode> processesOf(Open segment) {
+    return hostsOf(segment).map(StorageHost::process).toList();
+  }
+
+  private Stream<FileNodeHost> hostsOf(StoredSegment segment) {
+    return service.fileNodes.stream().filter(node -> segment.nodes().contains(node.name));
   }
 
   private long racksOf(Open segment) {
-    return service.fileNodes.stream()
-        .filter(node -> segment.nodes().contains(node.name))
-        .map(node -> node.rack)
-        .distinct()
-        .count();
+    return hostsOf(segment).map(node -> node.rack).distinct().count();
   }
 
   private void run() {
@@ -69,6 +103,7 @@ final class CopyAudit {
     List<Command> news = service.consensus.logFrom(applied).toList();
     news.forEach(command -> CatalogChange.of(command).applyTo(committed));
     applied += news.size();
+    creators = openSegments().collect(Collectors.toMap(Open::id, this::creatorsOf));
     int now = service.fileNodes.stream().mapToInt(FileNodeHost::tamperings).sum();
     if (now != tamperings) {
       lastCounts = Map.of();
@@ -95,8 +130,6 @@ final class CopyAudit {
   }
 
   private long copiesOf(Sealed segment) {
-    return service.fileNodes.stream()
-        .filter(node -> segment.nodes().contains(node.name) && node.holds(segment))
-        .count();
+    return hostsOf(segment).filter(node -> node.holds(segment)).count();
   }
 }

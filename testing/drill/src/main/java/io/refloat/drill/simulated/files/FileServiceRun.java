@@ -194,7 +194,11 @@ final class FileServiceRun {
         && Objects.requireNonNull(audit).seesNarrowSegmentInUse()) {
       waits.excuseFences();
     }
+    if (nested.getFirst().isSilent()) {
+      waits.silenceBegins(Objects.requireNonNull(audit).logsWithoutWitness());
+    }
     inflict(injector, nested);
+    waits.silenceEnds();
     waits.judgeFencesAgain();
     if (isOutage) {
       waits.outageEnds();

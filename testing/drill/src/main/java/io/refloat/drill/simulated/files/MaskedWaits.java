@@ -5,8 +5,12 @@ import io.refloat.drill.WaitTimes;
 import io.refloat.drill.storage.workload.Stopwatch;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Timeouts;
+import io.refloat.storage.StoragePath;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 
 /**
  * Judges the waits that no fault excuses: those that begin and end while at most one fault is in
@@ -26,15 +30,26 @@ final class MaskedWaits implements Stopwatch {
   /** A call that an outage has lost is only made again when it has timed out. */
   private final Duration aftermath;
 
+  private final Duration call;
   private final WaitTimes appends;
   private final WaitTimes fences;
+  private final List<Silence> silences = new ArrayList<>();
   private OptionalLong judgedFromNanos;
   private OptionalLong fencesJudgedFromNanos;
+
+  /** While a fault leaves calls unanswered, and the logs that had no witness when it began. */
+  private record Silence(Set<String> logs, long fromNanos, OptionalLong untilNanos) {
+    Duration within(long startNanos, long endNanos) {
+      long nanos = untilNanos.orElse(endNanos) - Math.max(fromNanos, startNanos);
+      return Duration.ofNanos(Math.max(0, nanos));
+    }
+  }
 
   /** Also adds the waits that it judges to {@code appends} and {@code fences}. */
   MaskedWaits(Environment driver, Timeouts timeouts, WaitTimes appends, WaitTimes fences) {
     this.driver = driver;
     this.aftermath = Comparators.min(timeouts.diskCall(), LONGEST_AFTERMATH);
+    this.call = timeouts.call();
     this.appends = appends;
     this.fences = fences;
     this.judgedFromNanos = OptionalLong.of(driver.nanos());
@@ -48,6 +63,21 @@ final class MaskedWaits implements Stopwatch {
    */
   void excuseFences() {
     fencesJudgedFromNanos = OptionalLong.empty();
+  }
+
+  /**
+   * A seal with no witness must give every keeper of lengths a call's time to answer. So the fences
+   * of these logs, and no others, are not charged for that much of the silence.
+   */
+  void silenceBegins(Set<String> logsWithoutWitness) {
+    silences.add(new Silence(logsWithoutWitness, driver.nanos(), OptionalLong.empty()));
+  }
+
+  void silenceEnds() {
+    silences.replaceAll(
+        it ->
+            new Silence(
+                it.logs, it.fromNanos, OptionalLong.of(it.untilNanos.orElse(driver.nanos()))));
   }
 
   void judgeFencesAgain() {
@@ -70,9 +100,15 @@ final class MaskedWaits implements Stopwatch {
   }
 
   @Override
-  public void fence(long startNanos, long endNanos) {
+  public void fence(StoragePath log, long startNanos, long endNanos) {
     if (isAtOrAfter(startNanos, fencesJudgedFromNanos)) {
-      judge("a fence", startNanos, endNanos, LONGEST_FENCE, fences);
+      Duration silent =
+          silences.stream()
+              .filter(it -> it.logs.contains(log.name()))
+              .map(it -> it.within(startNanos, endNanos))
+              .reduce(Duration.ZERO, Duration::plus);
+      Duration limit = LONGEST_FENCE.plus(Comparators.min(silent, call));
+      judge("a fence", startNanos, endNanos, limit, fences);
     }
   }
 

@@ -35,6 +35,11 @@ enum StorageFault {
   /** Every file node is killed, and one with an old disk is back before the others. */
   OLD_DISK_RETURNS_FIRST;
 
+  /** Whether calls to its victims get neither an answer nor a refusal. */
+  boolean isSilent() {
+    return this == POWER_LOSS || this == PAUSE || this == ISOLATION;
+  }
+
   boolean spoilsDisks() {
     return compareTo(EMPTY_DISK) >= 0;
   }

@@ -11,6 +11,7 @@ import io.refloat.protocol.files.CatalogStatus;
 import io.refloat.server.ServerIdentity;
 import io.refloat.server.ServerSettings;
 import io.refloat.server.StorageServer;
+import io.refloat.server.checkpoint.CheckpointPolicy;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
 import io.refloat.storage.SharedStorage;
@@ -45,6 +46,7 @@ public final class StoreOnFileService implements Closeable {
   private final Path scratch;
   private final SimulatedFileService files;
   private final List<StorageHost> hosts = new ArrayList<>();
+  private CheckpointPolicy checkpoints = CheckpointPolicy.DEFAULT;
 
   /** Keeps the file nodes' files in {@code scratch}, and starts nothing. */
   public StoreOnFileService(
@@ -97,8 +99,15 @@ public final class StoreOnFileService implements Closeable {
       add(
           name,
           rack(number),
-          node -> StorageServer.start(settings, node, node.network(), files.connect(node)));
+          node ->
+              StorageServer.start(
+                  settings.withAhead(checkpoints), node, node.network(), files.connect(node)));
     }
+  }
+
+  /** For the servers that start from now on. */
+  void switchOffCheckpoints() {
+    checkpoints = CheckpointPolicy.OFF;
   }
 
   public static String rack(int number) {

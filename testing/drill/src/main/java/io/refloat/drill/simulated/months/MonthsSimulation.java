@@ -7,6 +7,7 @@ import io.refloat.client.ClientOptions;
 import io.refloat.client.RefloatClient;
 import io.refloat.drill.Drill;
 import io.refloat.drill.DrillRun;
+import io.refloat.drill.clients.DrillClients;
 import io.refloat.drill.simulated.LoggedBugs;
 import io.refloat.drill.simulated.files.StoreOnFileService;
 import io.refloat.environment.Timeouts;
@@ -42,7 +43,7 @@ public final class MonthsSimulation implements Drill {
   private static final Duration LIMIT = Duration.ofHours(1);
   private static final Timeouts TIMEOUTS =
       new Timeouts(LIMIT, LIMIT, LIMIT, LIMIT, LIMIT, LIMIT.dividedBy(2));
-  private static final ClientOptions CLIENT = ClientOptions.DEFAULT;
+  private static final ClientOptions CLIENT = DrillClients.OPTIONS;
 
   /** A day's records, as the shipped number is hours of a real cluster's. */
   private static final int SNAPSHOT_EVERY = 1_000;
@@ -56,11 +57,13 @@ public final class MonthsSimulation implements Drill {
    * The model's log, which is arrays of bytes; and the coordinator's last 256 recoveries and its
    * chart of shards offline, which reach their limits only after more days than most runs have. The
    * block cache is bounded in bytes, which the heap's size covers, so its blocks are left out, with
-   * one key for each.
+   * one key for each. The JVM makes method handles once for each place in the code, on whichever
+   * day that is first reached.
    */
   private static final Pattern NOT_COUNTED =
       Pattern.compile(
-          "\\[B|.*\\.(Recovery.*|state\\.(ShardId|IncarnationId)|OfflineHistory.Point|LruStore.Resident)");
+          "\\[B|java\\.lang\\.invoke\\..*"
+              + "|.*\\.(Recovery.*|state\\.(ShardId|IncarnationId)|OfflineHistory.Point|LruStore.Resident)");
 
   /**
    * How many of these each sorted file needs, on its server and both coordinators. The files have a

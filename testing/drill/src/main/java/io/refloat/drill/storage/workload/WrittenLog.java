@@ -41,7 +41,7 @@ record WrittenLog(Session session, LogHistory history) implements Stored {
     long start = session.environment().nanos();
     FencedLog result = session.patience().insist(() -> making(storage::fenceLog));
     if (live) {
-      session.stopwatch().fence(start, session.environment().nanos());
+      session.stopwatch().fence(path(), start, session.environment().nanos());
     }
     history.fenced(result);
     return result;

@@ -6,13 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.refloat.client.Admin;
-import io.refloat.client.ClientOptions;
 import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.RefloatException;
 import io.refloat.client.RowChange;
 import io.refloat.client.Table;
+import io.refloat.drill.clients.DrillClients;
 import io.refloat.environment.Timeouts;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.admin.ServerLocation;
@@ -72,7 +72,7 @@ class AbandonCutOffServerTest {
               new StoreOnFileService(
                   simulation, Timeouts.DEFAULT, 1_000, scratch, 12, SECOND.multipliedBy(20))) {
             store.start();
-            RefloatClient client = store.connect(ClientOptions.DEFAULT);
+            RefloatClient client = store.connect(DrillClients.OPTIONS);
             Admin admin = client.admin();
             admin.run(OperationRequest.createTable("t", List.of(Family.named("f")), List.of()));
             client.table("t").write(RowChange.of("before").put("f", "q", "x"));

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.refloat.client.Admin;
-import io.refloat.client.ClientOptions;
 import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
@@ -16,6 +15,7 @@ import io.refloat.client.Row;
 import io.refloat.client.RowChange;
 import io.refloat.client.Scan;
 import io.refloat.client.Table;
+import io.refloat.drill.clients.DrillClients;
 import io.refloat.environment.Timeouts;
 import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.protocol.StorageLayout;
@@ -65,7 +65,7 @@ class AbandonDamagedLogTest {
         simulation -> {
           try (var store = new StoreOnFileService(simulation, Timeouts.DEFAULT, 1_000, scratch)) {
             store.start();
-            RefloatClient client = store.connect(ClientOptions.DEFAULT);
+            RefloatClient client = store.connect(DrillClients.OPTIONS);
             Admin admin = client.admin();
             admin.run(OperationRequest.createTable("t", List.of(Family.named("f")), List.of()));
             Table table = client.table("t");
@@ -96,8 +96,9 @@ class AbandonDamagedLogTest {
         1,
         simulation -> {
           try (var store = new StoreOnFileService(simulation, Timeouts.DEFAULT, 1_000, scratch)) {
+            store.switchOffCheckpoints(); // one after the flush would make the note needless
             store.start();
-            RefloatClient client = store.connect(ClientOptions.DEFAULT);
+            RefloatClient client = store.connect(DrillClients.OPTIONS);
             Admin admin = client.admin();
             admin.run(OperationRequest.createTable("t", List.of(Family.named("f")), List.of()));
             client.table("t").write(RowChange.of("trimmed").deleteRow());
@@ -131,7 +132,7 @@ class AbandonDamagedLogTest {
         simulation -> {
           try (var store = new StoreOnFileService(simulation, Timeouts.DEFAULT, 1_000, scratch)) {
             store.start();
-            RefloatClient client = store.connect(ClientOptions.DEFAULT);
+            RefloatClient client = store.connect(DrillClients.OPTIONS);
             Admin admin = client.admin();
             admin.run(OperationRequest.createTable("t", List.of(Family.named("f")), List.of()));
             Map<String, ByteString> rows = write(client.table("t"));
@@ -166,7 +167,7 @@ class AbandonDamagedLogTest {
         simulation -> {
           try (var store = new StoreOnFileService(simulation, Timeouts.DEFAULT, 1_000, scratch)) {
             store.start();
-            RefloatClient client = store.connect(ClientOptions.DEFAULT);
+            RefloatClient client = store.connect(DrillClients.OPTIONS);
             Admin admin = client.admin();
             admin.run(OperationRequest.createTable("t", List.of(Family.named("f")), List.of()));
             Table table = client.table("t");
@@ -204,7 +205,7 @@ class AbandonDamagedLogTest {
         simulation -> {
           try (var store = new StoreOnFileService(simulation, Timeouts.DEFAULT, 1_000, scratch)) {
             store.start();
-            RefloatClient client = store.connect(ClientOptions.DEFAULT);
+            RefloatClient client = store.connect(DrillClients.OPTIONS);
             Admin admin = client.admin();
             admin.run(OperationRequest.createTable("t", List.of(Family.named("f")), List.of()));
             Table table = client.table("t");
@@ -296,7 +297,7 @@ class AbandonDamagedLogTest {
         simulation -> {
           try (var store = new StoreOnFileService(simulation, Timeouts.DEFAULT, 1_000, scratch)) {
             store.start();
-            RefloatClient client = store.connect(ClientOptions.DEFAULT);
+            RefloatClient client = store.connect(DrillClients.OPTIONS);
             Admin admin = client.admin();
             admin.run(OperationRequest.createTable("t", List.of(Family.named("f")), List.of()));
             Table table = client.table("t");
@@ -367,7 +368,7 @@ class AbandonDamagedLogTest {
         simulation -> {
           try (var store = new StoreOnFileService(simulation, Timeouts.DEFAULT, 1_000, scratch)) {
             store.start();
-            RefloatClient client = store.connect(ClientOptions.DEFAULT);
+            RefloatClient client = store.connect(DrillClients.OPTIONS);
             Admin admin = client.admin();
             admin.run(OperationRequest.createTable("t", List.of(Family.named("f")), List.of()));
             Table table = client.table("t");
@@ -449,7 +450,7 @@ class AbandonDamagedLogTest {
         simulation -> {
           try (var store = new StoreOnFileService(simulation, Timeouts.DEFAULT, 1_000, scratch)) {
             store.start();
-            RefloatClient client = store.connect(ClientOptions.DEFAULT);
+            RefloatClient client = store.connect(DrillClients.OPTIONS);
             Admin admin = client.admin();
             admin.run(OperationRequest.createTable("t", List.of(Family.named("f")), List.of()));
             Table table = client.table("t");

@@ -5,12 +5,12 @@ import static io.refloat.drill.simulated.files.RepairScenario.WAIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.client.Admin;
-import io.refloat.client.ClientOptions;
 import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.RowChange;
 import io.refloat.client.Table;
+import io.refloat.drill.clients.DrillClients;
 import io.refloat.environment.Timeouts;
 import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.protocol.StorageLayout;
@@ -38,7 +38,7 @@ class AbandonUnfencedLogTest {
         simulation -> {
           try (var store = new StoreOnFileService(simulation, Timeouts.DEFAULT, 1_000, scratch)) {
             store.start();
-            RefloatClient client = store.connect(ClientOptions.DEFAULT);
+            RefloatClient client = store.connect(DrillClients.OPTIONS);
             Admin admin = client.admin();
             admin.run(OperationRequest.createTable("t", List.of(Family.named("f")), List.of()));
             Table table = client.table("t");

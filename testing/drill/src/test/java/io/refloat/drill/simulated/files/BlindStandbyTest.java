@@ -6,10 +6,10 @@ import static io.refloat.drill.simulated.files.StoreOnOldDisksTest.restartCoordi
 import static io.refloat.drill.simulated.files.StoreOnOldDisksTest.segmentInUse;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.refloat.client.ClientOptions;
 import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
+import io.refloat.drill.clients.DrillClients;
 import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Timeouts;
 import io.refloat.simulation.Simulation;
@@ -43,7 +43,7 @@ class BlindStandbyTest {
                   ClusterVersion.OLDEST_RUNNING)) {
             store.start();
             store.kill("coordinator-2");
-            RefloatClient client = store.connect(ClientOptions.DEFAULT);
+            RefloatClient client = store.connect(DrillClients.OPTIONS);
             client
                 .admin()
                 .run(OperationRequest.createTable("t", List.of(Family.named("f")), List.of()));
@@ -72,7 +72,7 @@ class BlindStandbyTest {
             simulation.driver().sleep(SECOND.multipliedBy(120));
             restartCoordinators(store);
 
-            assertThat(store.connect(ClientOptions.DEFAULT).admin().tables()).hasSize(2);
+            assertThat(store.connect(DrillClients.OPTIONS).admin().tables()).hasSize(2);
           }
         });
   }

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.refloat.client.Cells;
-import io.refloat.client.ClientOptions;
 import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.RowChange;
+import io.refloat.drill.clients.DrillClients;
 import io.refloat.environment.Timeouts;
 import io.refloat.knownbug.KnownBug;
 import io.refloat.simulation.Simulation;
@@ -45,7 +45,7 @@ class DistantNodesTest {
         simulation -> {
           try (var store = new StoreOnFileService(simulation, Timeouts.DEFAULT, 100_000, scratch)) {
             store.start();
-            RefloatClient client = store.connect(ClientOptions.DEFAULT);
+            RefloatClient client = store.connect(DrillClients.OPTIONS);
             client
                 .admin()
                 .run(OperationRequest.createTable("t", List.of(Family.named("f")), List.of()));

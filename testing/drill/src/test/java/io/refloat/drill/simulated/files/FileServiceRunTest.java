@@ -3,6 +3,7 @@ package io.refloat.drill.simulated.files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.drill.WaitTimes;
+import io.refloat.knownbug.KnownBug;
 import java.io.IOException;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -40,6 +41,12 @@ class FileServiceRunTest {
   @Test
   void noAppendWaitsOverASecondWhenOneRackOfThreeLosesPower() throws IOException {
     assertThat(run(4_200_773).acknowledgedWrites()).isPositive();
+  }
+
+  @Test
+  @KnownBug(id = "SD11", failsWith = "a fence took")
+  void noFenceWaitsForSecondsUnderAFaultThatIsMasked() throws IOException {
+    assertThat(run(160_226).acknowledgedWrites()).isPositive();
   }
 
   private static FileServiceRun.Result run(long seed) throws IOException {

@@ -4,12 +4,12 @@ import static io.refloat.drill.simulated.files.RepairScenario.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.refloat.client.ClientOptions;
 import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.RefloatException;
 import io.refloat.client.RowChange;
+import io.refloat.drill.clients.DrillClients;
 import io.refloat.environment.Timeouts;
 import io.refloat.simulation.Simulation;
 import java.nio.file.Path;
@@ -32,7 +32,7 @@ class LapsedLeaseTest {
               new StoreOnFileService(
                   simulation, Timeouts.DEFAULT, 100_000, scratch, 12, SECOND.multipliedBy(60))) {
             store.start();
-            RefloatClient client = store.connect(ClientOptions.DEFAULT);
+            RefloatClient client = store.connect(DrillClients.OPTIONS);
             client
                 .admin()
                 .run(OperationRequest.createTable("t", List.of(Family.named("f")), List.of()));

@@ -3,11 +3,11 @@ package io.refloat.drill.simulated.files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.refloat.client.ClientOptions;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.RowChange;
 import io.refloat.client.Table;
+import io.refloat.drill.clients.DrillClients;
 import io.refloat.simulation.SimulatedNode;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -100,7 +100,7 @@ class LastClocksTest {
     SimulatedNode program = cluster.simulation.node("program");
     Table table =
         RefloatClient.connect(
-                RackedCluster.COORDINATORS, ClientOptions.DEFAULT, program.network(), program)
+                RackedCluster.COORDINATORS, DrillClients.OPTIONS, program.network(), program)
             .table("t");
     table.write(RowChange.of(row).put("f", "q", "before"));
     kill(cluster.coordinators);

@@ -11,6 +11,7 @@ import io.refloat.client.ClientOptions;
 import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatException;
+import io.refloat.drill.clients.DrillClients;
 import io.refloat.environment.Timeouts;
 import io.refloat.simulation.Simulation;
 import io.refloat.storage.SharedStorage;
@@ -75,7 +76,7 @@ class LostProcedureLogTest {
                   simulation, Timeouts.DEFAULT, 100_000, scratch, 5, SECOND.multipliedBy(60))) {
             store.start();
             store
-                .connect(ClientOptions.DEFAULT)
+                .connect(DrillClients.OPTIONS)
                 .admin()
                 .run(OperationRequest.createTable("t", List.of(Family.named("f")), List.of()));
             List<FileNodeHost> destroyed = twoOfEachLogsThree(store);
@@ -85,7 +86,7 @@ class LostProcedureLogTest {
             store.hosts().stream()
                 .filter(it -> !destroyed.contains(it))
                 .forEach(StorageHost::start);
-            assertThatThrownBy(() -> store.connect(ClientOptions.DEFAULT).admin().tables())
+            assertThatThrownBy(() -> store.connect(DrillClients.OPTIONS).admin().tables())
                 .isInstanceOf(RefloatException.class);
 
             for (FileNodeHost node : destroyed) {
@@ -93,7 +94,7 @@ class LostProcedureLogTest {
               node.start();
             }
 
-            assertThat(store.connect(ClientOptions.DEFAULT).admin().tables()).hasSize(1);
+            assertThat(store.connect(DrillClients.OPTIONS).admin().tables()).hasSize(1);
           }
         });
   }

@@ -3,12 +3,12 @@ package io.refloat.drill.simulated.files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.refloat.client.ClientOptions;
 import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
 import io.refloat.coordinator.Coordinator;
 import io.refloat.coordinator.CoordinatorSettings;
+import io.refloat.drill.clients.DrillClients;
 import io.refloat.environment.Timeouts;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.admin.ClusterStatus;
@@ -65,7 +65,7 @@ final class RackedCluster {
             zones);
     files = new SimulatedFileService(simulation, knobs, scratch);
     SimulatedNode driver = simulation.driver();
-    client = RefloatClient.connect(COORDINATORS, ClientOptions.DEFAULT, driver.network(), driver);
+    client = RefloatClient.connect(COORDINATORS, DrillClients.OPTIONS, driver.network(), driver);
   }
 
   /** Afterwards every shard must serve, with each increment applied once. */

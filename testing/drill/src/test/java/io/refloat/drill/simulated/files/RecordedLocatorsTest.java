@@ -2,7 +2,6 @@ package io.refloat.drill.simulated.files;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.refloat.client.ClientOptions;
 import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
@@ -10,6 +9,7 @@ import io.refloat.client.RowChange;
 import io.refloat.client.Table;
 import io.refloat.coordinator.Coordinator;
 import io.refloat.coordinator.CoordinatorSettings;
+import io.refloat.drill.clients.DrillClients;
 import io.refloat.environment.Timeouts;
 import io.refloat.protocol.Address;
 import io.refloat.server.ServerIdentity;
@@ -72,8 +72,7 @@ class RecordedLocatorsTest {
 
   private static Table tableOfThreeFiles(SimulatedNode driver) {
     var client =
-        RefloatClient.connect(
-            List.of(COORDINATOR), ClientOptions.DEFAULT, driver.network(), driver);
+        RefloatClient.connect(List.of(COORDINATOR), DrillClients.OPTIONS, driver.network(), driver);
     client.admin().run(OperationRequest.createTable("t", List.of(Family.named("f")), List.of()));
     for (String row : List.of("a", "b", "c")) {
       client.table("t").write(RowChange.of(row).put("f", "q", "v"));

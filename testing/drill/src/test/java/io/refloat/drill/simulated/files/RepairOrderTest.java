@@ -81,7 +81,9 @@ class RepairOrderTest {
 
   /** A digit for each, in order: how many copies its file had left, with two nodes dead. */
   private static String copiesMadeOn(String node, Stream<Command> log) {
-    return log.map(Command::getMoveCopies)
+    return log.flatMap(
+            it -> it.hasFileBatch() ? it.getFileBatch().getCommandsList().stream() : Stream.of(it))
+        .map(Command::getMoveCopies)
         .filter(
             move -> move.getNodesList().contains(node) && !move.getExpectedList().contains(node))
         .map(

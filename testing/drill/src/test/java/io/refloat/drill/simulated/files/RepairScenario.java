@@ -230,7 +230,7 @@ final class RepairScenario {
     return !status.getSurveying() && status.getUnderReplicated() == 0;
   }
 
-  private void verify(StoragePath path) {
+  void verify(StoragePath path) {
     var reader = client.openFile(path);
     int length = (int) reader.length();
     assertThat(reader.read(0, length)).isEqualTo(contentOf(path, length));

@@ -6,9 +6,9 @@ import static io.refloat.drill.simulated.files.StoreOnOldDisksTest.restartCoordi
 import static io.refloat.drill.simulated.files.StoreOnOldDisksTest.segmentInUse;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.refloat.client.ClientOptions;
 import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
+import io.refloat.drill.clients.DrillClients;
 import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Timeouts;
 import io.refloat.simulation.Simulation;
@@ -42,7 +42,7 @@ class ResignationTest {
             store.start();
             store.kill("coordinator-2");
             store
-                .connect(ClientOptions.DEFAULT)
+                .connect(DrillClients.OPTIONS)
                 .admin()
                 .run(OperationRequest.createTable("t", List.of(Family.named("f")), List.of()));
             for (FileNodeHost node : holdersOf(store, segmentInUse(store, "procedures/log/"))) {
@@ -62,7 +62,7 @@ class ResignationTest {
             simulation.driver().sleep(SECOND.multipliedBy(120));
             restartCoordinators(store);
 
-            assertThat(store.connect(ClientOptions.DEFAULT).admin().tables()).hasSize(1);
+            assertThat(store.connect(DrillClients.OPTIONS).admin().tables()).hasSize(1);
           }
         });
   }

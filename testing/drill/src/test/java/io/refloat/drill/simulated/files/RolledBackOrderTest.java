@@ -5,8 +5,8 @@ import static io.refloat.drill.simulated.files.RepairScenario.WAIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.client.Admin;
-import io.refloat.client.ClientOptions;
 import io.refloat.client.OperationRequest;
+import io.refloat.drill.clients.DrillClients;
 import io.refloat.environment.Timeouts;
 import io.refloat.fileservice.client.FileService;
 import io.refloat.fileservice.segment.SegmentId;
@@ -98,7 +98,7 @@ class RolledBackOrderTest {
               store.host(name).start();
             }
             simulation.driver().sleep(WAIT);
-            Admin admin = store.connect(ClientOptions.DEFAULT).admin();
+            Admin admin = store.connect(DrillClients.OPTIONS).admin();
             assertThat(admin.losses(true).getTotal()).isOne();
             scenario.run(store, admin, wholeCopy);
           }

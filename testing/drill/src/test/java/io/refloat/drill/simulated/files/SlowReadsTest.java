@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A burst of small reads, such as an heir makes, from disks that take 100 ms for each. */
+/** A burst of small reads, such as an heir makes, mostly from disks that take 100 ms for each. */
 class SlowReadsTest {
   @TempDir Path scratch;
 
@@ -42,6 +42,30 @@ class SlowReadsTest {
           }
 
           assertThat(it.driver.since(start)).isLessThan(Duration.ofSeconds(15));
+        });
+  }
+
+  @Test
+  void aBurstOfReadsFromQuickDisksTakesOneRoundTrip() {
+    RepairScenario.runAtNewest(
+        scratch,
+        3,
+        3,
+        it -> {
+          it.write(20, 1_000);
+          List<FileReader> files = it.files.stream().map(it.client::openFile).toList();
+          Duration oneWay = Duration.ofMillis(10);
+          it.service.simulation.links().delay("client-1", oneWay);
+          files.forEach(file -> file.read(0, 1_000));
+          long start = it.driver.nanos();
+
+          List<Supplier<ByteBuffer>> reads =
+              IntStream.range(0, 240).mapToObj(i -> files.get(i % 20).beginRead(0, 1_000)).toList();
+
+          reads.forEach(read -> assertThat(read.get().remaining()).isEqualTo(1_000));
+          assertThat(it.driver.since(start).dividedBy(oneWay.multipliedBy(2)))
+              .as("round trips")
+              .isOne();
         });
   }
 

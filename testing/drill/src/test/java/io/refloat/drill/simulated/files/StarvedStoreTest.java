@@ -2,11 +2,11 @@ package io.refloat.drill.simulated.files;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.refloat.client.ClientOptions;
 import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.RowChange;
+import io.refloat.drill.clients.DrillClients;
 import io.refloat.environment.Timeouts;
 import io.refloat.simulation.Links;
 import io.refloat.simulation.Simulation;
@@ -94,7 +94,7 @@ class StarvedStoreTest {
           Path folder = Files.createDirectory(scratch.resolve(seed + "-at-" + slowdown));
           try (var store = new StoreOnFileService(simulation, Timeouts.DEFAULT, 100_000, folder)) {
             store.start();
-            RefloatClient client = store.connect(ClientOptions.DEFAULT);
+            RefloatClient client = store.connect(DrillClients.OPTIONS);
             client
                 .admin()
                 .run(OperationRequest.createTable("t", List.of(Family.named("f")), List.of()));

@@ -5,13 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import io.refloat.client.ClientOptions;
 import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.RefloatException;
 import io.refloat.client.RowChange;
 import io.refloat.client.Scan;
+import io.refloat.drill.clients.DrillClients;
 import io.refloat.environment.Timeouts;
 import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.knownbug.KnownBug;
@@ -52,7 +52,7 @@ class StoreOnOldDisksTest {
         simulation -> {
           try (var store = new StoreOnFileService(simulation, Timeouts.DEFAULT, 100_000, scratch)) {
             store.start();
-            RefloatClient client = store.connect(ClientOptions.DEFAULT);
+            RefloatClient client = store.connect(DrillClients.OPTIONS);
             client
                 .admin()
                 .run(OperationRequest.createTable("t", List.of(Family.named("f")), List.of()));
@@ -83,7 +83,7 @@ class StoreOnOldDisksTest {
     withATable(
         seed,
         (simulation, store, writer) -> {
-          RefloatClient reader = store.connect(ClientOptions.DEFAULT);
+          RefloatClient reader = store.connect(DrillClients.OPTIONS);
           assertThat(reader.table("t").get("old")).isPresent();
           simulation.driver().sleep(SECOND);
 
@@ -137,7 +137,7 @@ class StoreOnOldDisksTest {
           String lost = client.admin().losses(false).getFirst(0).getPath();
 
           RolledBackOrderTest.orderTooLate(
-              store, store.connect(ClientOptions.DEFAULT).admin(), lost);
+              store, store.connect(DrillClients.OPTIONS).admin(), lost);
 
           assertThat(client.admin().losses(false).getTotal()).isOne();
         });
@@ -151,7 +151,7 @@ class StoreOnOldDisksTest {
           saveDisks(store);
           long id = client.admin().submit(OperationRequest.createSnapshot("t", "mine"));
           cutPowerAndRollDisksBack(store);
-          store.connect(ClientOptions.DEFAULT).admin().run(OperationRequest.flushTable("t"));
+          store.connect(DrillClients.OPTIONS).admin().run(OperationRequest.flushTable("t"));
 
           assertThatThrownBy(() -> client.admin().await(id))
               .hasMessageContaining("the cluster has lost operation " + id);
@@ -167,7 +167,7 @@ class StoreOnOldDisksTest {
           String owner = ownerOfTheShard(client);
           loseTheRecordsOf(OperationRequest.flushTable("t"), simulation, store, client);
 
-          RefloatClient other = store.connect(ClientOptions.DEFAULT);
+          RefloatClient other = store.connect(DrillClients.OPTIONS);
           other.table("t").write(RowChange.of("new").put("f", "q", "x"));
           store.host(owner).kill();
           assertThat(other.table("t").get("old")).isPresent();
@@ -184,7 +184,7 @@ class StoreOnOldDisksTest {
           var move = OperationRequest.moveShard("t", ByteString.copyFromUtf8("a"), next);
           loseTheRecordsOf(move, simulation, store, client);
 
-          assertThat(store.connect(ClientOptions.DEFAULT).admin().losses(false).getFirstList())
+          assertThat(store.connect(DrillClients.OPTIONS).admin().losses(false).getFirstList())
               .anyMatch(it -> it.getPath().startsWith("assignments/"));
         });
   }
@@ -209,7 +209,7 @@ class StoreOnOldDisksTest {
               store,
               client);
 
-          RefloatClient other = store.connect(ClientOptions.DEFAULT);
+          RefloatClient other = store.connect(DrillClients.OPTIONS);
           List<String> rows = List.of("old", "before", "after");
           assertThat(rows).allMatch(row -> other.table("t").get(row).isPresent());
           abandonTheOnlyLoss(simulation, other, "assignments/");
@@ -241,7 +241,7 @@ class StoreOnOldDisksTest {
             writes.add(client.table("t").writeAsync(RowChange.of("r" + i).put("f", "q", "x")));
             simulation.driver().sleep(Duration.ofMillis(1));
           }
-          RefloatClient other = store.connect(ClientOptions.DEFAULT);
+          RefloatClient other = store.connect(DrillClients.OPTIONS);
           var create = OperationRequest.createTable("u", List.of(Family.named("f")), List.of());
           loseTheRecordsOf(
               () -> {
@@ -274,7 +274,7 @@ class StoreOnOldDisksTest {
           var split = OperationRequest.splitShard("t", ByteString.copyFromUtf8("m"));
           loseTheRecordsOf(split, simulation, store, client);
 
-          assertThat(store.connect(ClientOptions.DEFAULT).table("t").get("old")).isPresent();
+          assertThat(store.connect(DrillClients.OPTIONS).table("t").get("old")).isPresent();
         });
   }
 
@@ -305,7 +305,7 @@ class StoreOnOldDisksTest {
               store,
               client);
 
-          RefloatClient other = store.connect(ClientOptions.DEFAULT);
+          RefloatClient other = store.connect(DrillClients.OPTIONS);
           assertThat(other.table("t").scan(Scan.all())).hasSize(3);
           assertThat(other.admin().shards("t")).hasSize(merges ? 1 : 2);
           store.host(ownerOfTheShard(other)).kill();
@@ -392,7 +392,7 @@ class StoreOnOldDisksTest {
     withATable(
         1,
         (simulation, store, client) -> {
-          RefloatClient other = store.connect(ClientOptions.DEFAULT);
+          RefloatClient other = store.connect(DrillClients.OPTIONS);
           String owner = ownerOfTheShard(client);
           OperationRequest operation =
               switch (rival) {
@@ -429,7 +429,7 @@ class StoreOnOldDisksTest {
     withATable(
         1,
         (simulation, store, client) -> {
-          RefloatClient other = store.connect(ClientOptions.DEFAULT);
+          RefloatClient other = store.connect(DrillClients.OPTIONS);
           var create = OperationRequest.createTable("u", List.of(Family.named("f")), List.of());
           loseTheRecordsOf(
               () -> {
@@ -463,7 +463,7 @@ class StoreOnOldDisksTest {
         (simulation, store, client) -> {
           String owner = ownerOfTheShard(client);
           String next = owner.equals("server-1") ? "server-2" : "server-1";
-          RefloatClient other = store.connect(ClientOptions.DEFAULT);
+          RefloatClient other = store.connect(DrillClients.OPTIONS);
           var create = OperationRequest.createTable("u", List.of(Family.named("f")), List.of());
           loseTheRecordsOf(
               () -> {
@@ -503,7 +503,7 @@ class StoreOnOldDisksTest {
               store,
               client);
 
-          assertThat(store.connect(ClientOptions.DEFAULT).table("t").scan(Scan.all())).hasSize(2);
+          assertThat(store.connect(DrillClients.OPTIONS).table("t").scan(Scan.all())).hasSize(2);
         });
   }
 
@@ -523,7 +523,7 @@ class StoreOnOldDisksTest {
               client);
           restartCoordinators(store);
 
-          RefloatClient other = store.connect(ClientOptions.DEFAULT);
+          RefloatClient other = store.connect(DrillClients.OPTIONS);
           assertThatThrownBy(() -> other.table("t").get("old"))
               .isInstanceOf(RefloatException.class);
           abandonTheOnlyLoss(simulation, other, "assignments/after-");
@@ -538,7 +538,7 @@ class StoreOnOldDisksTest {
         (simulation, store, client) -> {
           loseTheRecordsOf(OperationRequest.dropTable("t").purging(), simulation, store, client);
 
-          RefloatClient other = store.connect(ClientOptions.DEFAULT);
+          RefloatClient other = store.connect(DrillClients.OPTIONS);
           assertThat(other.admin().tables().isEmpty() || other.table("t").get("old").isPresent())
               .isTrue();
         });
@@ -564,7 +564,7 @@ class StoreOnOldDisksTest {
               client);
           simulation.driver().sleep(Duration.ofMinutes(1));
 
-          RefloatClient other = store.connect(ClientOptions.DEFAULT);
+          RefloatClient other = store.connect(DrillClients.OPTIONS);
           assertThat(other.admin().tables().isEmpty() || other.table("t").get("old").isPresent())
               .isTrue();
         });
@@ -596,7 +596,7 @@ class StoreOnOldDisksTest {
               store,
               client);
 
-          assertThat(store.connect(ClientOptions.DEFAULT).table("t").get("absent")).isEmpty();
+          assertThat(store.connect(DrillClients.OPTIONS).table("t").get("absent")).isEmpty();
         });
   }
 
@@ -607,7 +607,7 @@ class StoreOnOldDisksTest {
         (simulation, store, writer) -> {
           writer.close();
           store.kill("coordinator-2");
-          RefloatClient client = store.connect(ClientOptions.DEFAULT);
+          RefloatClient client = store.connect(DrillClients.OPTIONS);
           client.admin().tables();
           simulation.driver().sleep(SECOND);
           saveDisks(store);
@@ -650,13 +650,13 @@ class StoreOnOldDisksTest {
           assertThat(client.admin().check().getViolationsList()).isEmpty();
 
           restartCoordinators(store);
-          assertThat(store.connect(ClientOptions.DEFAULT).table("t").get("old")).isPresent();
+          assertThat(store.connect(DrillClients.OPTIONS).table("t").get("old")).isPresent();
         });
   }
 
-  private static void assertServedForGood(StoreOnFileService store, String table, int rows)
+  static void assertServedForGood(StoreOnFileService store, String table, int rows)
       throws IOException {
-    RefloatClient client = store.connect(ClientOptions.DEFAULT);
+    RefloatClient client = store.connect(DrillClients.OPTIONS);
     assertThat(client.table(table).scan(Scan.all())).hasSize(rows);
     var owner = Objects.requireNonNull(client.admin().shards(table).getFirst().server());
     store.host(owner.getName()).kill();
@@ -698,8 +698,8 @@ class StoreOnOldDisksTest {
     loseTheRecordsOf(() -> client.admin().run(operation), simulation, store, client);
   }
 
-  private static void loseTheRecordsOf(
-      Runnable work, Simulation simulation, StoreOnFileService store, RefloatClient client)
+  static void loseTheRecordsOf(
+      Work work, Simulation simulation, StoreOnFileService store, RefloatClient client)
       throws IOException, InterruptedException {
     List<SegmentId> segments = segmentsOfTheProcedureLog(store);
     holdLengthsBack(store);
@@ -736,18 +736,26 @@ class StoreOnOldDisksTest {
     simulation.driver().sleep(SECOND.multipliedBy(40));
   }
 
-  private interface Scenario {
+  interface Work {
+    void run() throws InterruptedException;
+  }
+
+  interface Scenario {
     void run(Simulation simulation, StoreOnFileService store, RefloatClient client)
         throws IOException, InterruptedException;
   }
 
   private void withATable(long seed, Scenario scenario) {
+    withATable(scratch, seed, scenario);
+  }
+
+  static void withATable(Path scratch, long seed, Scenario scenario) {
     Simulation.run(
         seed,
         simulation -> {
           try (var store = new StoreOnFileService(simulation, Timeouts.DEFAULT, 100_000, scratch)) {
             store.start();
-            RefloatClient client = store.connect(ClientOptions.DEFAULT);
+            RefloatClient client = store.connect(DrillClients.OPTIONS);
             client
                 .admin()
                 .run(OperationRequest.createTable("t", List.of(Family.named("f")), List.of()));

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,15 +37,7 @@ class UnlistedCopiesTest {
         zones > 0 ? racks : 3 * racks,
         it -> {
           it.write(20, 1 << 20);
-          it.await(30, RepairScenario::isWhole);
-          List<FileNodeHost> away =
-              it.service.fileNodes.stream().filter(node -> !node.rack.startsWith(stays)).toList();
-          for (FileNodeHost node : away) {
-            node.kill();
-          }
-          it.driver.sleep(WAIT);
-          it.await(60, RepairScenario::isWhole);
-          it.set(RepairSettings.newBuilder().setMinBytesPerSecond(SLOW).setMaxBytesPerSecond(SLOW));
+          List<FileNodeHost> away = gatherCopiesAndSlowRepair(it, stays);
           List<SegmentId> segments = it.files.stream().map(it::segmentOf).toList();
 
           away.forEach(FileNodeHost::start);
@@ -54,6 +47,33 @@ class UnlistedCopiesTest {
             assertThat(segments)
                 .allMatch(id -> away.stream().anyMatch(node -> Files.exists(node.pathOf(id))));
           }
+        });
+  }
+
+  @Test
+  void theyAreReadWithoutWaitingForRepairOnceAllThatAreListedHaveFailed() {
+    RepairScenario.runAtNewest(
+        scratch,
+        3,
+        7,
+        it -> {
+          it.write(80, 1 << 20);
+          List<FileNodeHost> away = gatherCopiesAndSlowRepair(it, "rack-1");
+          away.forEach(FileNodeHost::start);
+          it.driver.sleep(SECOND.multipliedBy(4));
+
+          for (FileNodeHost node : it.service.fileNodes) {
+            if (!away.contains(node)) {
+              node.kill();
+            }
+          }
+
+          Predicate<StoragePath> isOnALiveNode =
+              file -> it.holdersOf(file).stream().map(it::node).anyMatch(away::contains);
+          assertThat(it.await(120, _ -> it.files.stream().allMatch(isOnALiveNode)))
+              .isLessThan(SECOND.multipliedBy(10));
+          it.files.forEach(it::verify);
+          it.await(120, RepairScenario::isWhole);
         });
   }
 
@@ -136,6 +156,21 @@ class UnlistedCopiesTest {
 
           assertThat(it.entriesIn(LOG, it.client.salvageLog(LOG))).isEqualTo(4);
         });
+  }
+
+  /** Kills and returns the nodes that lie elsewhere than {@code stays}, a rack or a zone. */
+  private static List<FileNodeHost> gatherCopiesAndSlowRepair(RepairScenario it, String stays)
+      throws IOException, InterruptedException {
+    it.await(30, RepairScenario::isWhole);
+    List<FileNodeHost> away =
+        it.service.fileNodes.stream().filter(node -> !node.rack.startsWith(stays)).toList();
+    for (FileNodeHost node : away) {
+      node.kill();
+    }
+    it.driver.sleep(WAIT);
+    it.await(60, RepairScenario::isWhole);
+    it.set(RepairSettings.newBuilder().setMinBytesPerSecond(SLOW).setMaxBytesPerSecond(SLOW));
+    return away;
   }
 
   private static void fenceAndKeepOnlyTheThird(RepairScenario it) throws IOException {

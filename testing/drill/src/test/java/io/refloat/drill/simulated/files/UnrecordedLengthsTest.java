@@ -4,6 +4,7 @@ import static io.refloat.drill.simulated.files.RepairScenario.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.refloat.simulation.Links;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.storage.LogReader;
 import io.refloat.storage.LogWriter;
@@ -130,6 +131,61 @@ class UnrecordedLengthsTest {
           trial.writeTheSixth(QUARTER);
           trial.cutThePower();
           trial.assertRefusedUntilTheThirdIsBack();
+        });
+  }
+
+  /** So the wait for a keeper cannot be shortened, and one question to it is not enough. */
+  @Test
+  void andOneThatNobodyReachesForMostOfACallsTime() {
+    RepairScenario.runAtNewest(
+        scratch,
+        3,
+        3,
+        it -> {
+          var trial = new OldCopies(it);
+          List<CatalogHost> members = it.service.consensus.members();
+          kill(members.subList(0, 2));
+          trial.writeTheSixth(SECOND);
+          trial.cutThePower();
+          String keeper = members.getLast().name;
+          Links links = it.service.simulation.links();
+          links.isolate(keeper);
+          it.ignoreCallsFrom(keeper);
+          it.status();
+          it.driver.after(
+              Duration.ofMillis(2_400),
+              () -> {
+                links.reconnect(keeper);
+                it.ignoreCallsFrom(keeper);
+              });
+          trial.assertRefusedUntilTheThirdIsBack();
+        });
+  }
+
+  @Test
+  void aFenceWithNoWitnessWaitsForASilentKeeperOnlyUntilItIsBack() {
+    RepairScenario.runAtNewest(
+        scratch,
+        5,
+        5,
+        it -> {
+          var trial = new OldCopies(it);
+          kill(trial.holders);
+          trial.writersProcess.kill();
+          trial.holders.forEach(StorageHost::start);
+          it.driver.sleep(QUARTER);
+          Links links = it.service.simulation.links();
+          it.service.fileNodes.stream()
+              .filter(node -> !trial.holders.contains(node))
+              .limit(1)
+              .forEach(node -> links.isolate(node.name));
+          it.driver.after(SECOND, links::heal);
+          long start = it.driver.nanos();
+
+          assertThat(it.client.fenceLog(LOG).end()).isEqualTo(5);
+
+          assertThat(it.driver.since(start))
+              .isBetween(SECOND, SECOND.plus(QUARTER.multipliedBy(2)));
         });
   }
 

@@ -3,11 +3,11 @@ package io.refloat.drill.simulated.files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.refloat.client.ClientOptions;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.RowChange;
 import io.refloat.client.Table;
+import io.refloat.drill.clients.DrillClients;
 import io.refloat.simulation.SimulatedNode;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -61,7 +61,7 @@ class WokenHostTest {
           SimulatedNode program = cluster.simulation.node(host);
           Table table =
               RefloatClient.connect(
-                      RackedCluster.COORDINATORS, ClientOptions.DEFAULT, program.network(), program)
+                      RackedCluster.COORDINATORS, DrillClients.OPTIONS, program.network(), program)
                   .table("t");
           table.write(RowChange.of(row).put("f", "q", "before"));
           assertThat(cluster.servers.getLast().process().metrics().value(ALL_ASKED)).isZero();

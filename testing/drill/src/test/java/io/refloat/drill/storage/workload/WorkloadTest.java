@@ -255,6 +255,6 @@ class WorkloadTest {
     public void append(long startNanos, long endNanos) {}
 
     @Override
-    public void fence(long startNanos, long endNanos) {}
+    public void fence(StoragePath log, long startNanos, long endNanos) {}
   }
 }

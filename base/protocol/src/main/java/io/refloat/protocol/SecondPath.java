@@ -1,0 +1,16 @@
+package io.refloat.protocol;
+
+import io.grpc.Channel;
+
+/** A further way to a peer, for calls that must not share the first one's connection. */
+public interface SecondPath {
+  Channel channel();
+
+  /** Something has come from the peer that the channel does not see. */
+  void noteHeard();
+
+  /** False while it cannot connect. It then goes on trying, as if it were being called. */
+  boolean isUsable();
+
+  void close();
+}

@@ -1,0 +1,33 @@
+# A schedule deleted, or did not restore, backups that were needed
+
+Ids: BK21 to BK26. Status: fixed, before any release had schedules.
+
+Found by: [an independent test of schedules](../runs/independent-test-of-schedules.md), by reading. Each case then failed a test on the old code.
+
+| id | how it showed | cause | fix |
+|---|---|---|---|
+| BK21 | A hand-made backup such as `daily.20260101T000000Z.t` was deleted by a later schedule `daily` | Ownership went by the name, which only version 13 reserves. A job in `cron` might well choose it | The header must be of version 13 too |
+| BK22 | After the time of day had run ahead once, a restore took that old backup for ever, and every later one expired behind it | Names rise only while the cluster remembers the last. `remove` and `set`, another place, or a drop and its undo forget it | See below |
+| BK23 | A dropped table's last backup went as soon as a new table of that name had one | Backups were grouped by the table's name | One with the mark of a drop never expires |
+| BK24 | A table whose drop had been undone was left out of a restore until its next backup was complete, which can take days. A table with no complete backup was left out with the exit code 0 | The mark stayed. Such a table was only one more line | Any later attempt cancels the mark. The command fails, and names the tables |
+| BK25 | The oldest backup expired while it was being restored, which is just when somebody needs it | Retention knew nothing of restores | It spares every attempt that a transfer of its cluster has. That also covers a backup which outlives `remove` and `set` |
+| BK26 | A takeover, or one failed request, amid a deletion stopped all pruning in that place until somebody deleted the rest by hand | The entry in the index went last. Alone it does not say whose it is, and may be all that shows of a mislaid backup | A scheduled backup's header goes last. What is left then looks abandoned, and goes the next time |
+
+## The order of a table's backups
+
+| option | verdict |
+|---|---|
+| Always by the engine's clock | Wrong if the cluster's disks have gone back in time, where names are right |
+| Remember the last name for ever | More state, and one wrong day would stay in every later name |
+| **By name, unless a backup is named no later than its base** | Chosen. A base was complete first, so that proves that names went back. The engine's clock then decides |
+
+The backup from the future stays until its time has come or somebody deletes it, and later ones take it for their base, so they share less.
+
+## What is left
+
+- A table that is made again before the schedule has marked its drop counts as the same. Tables' ids could tell, but an undrop and a restore change those too, and a table that is made afresh each night would keep a backup for each night.
+- An undrop after the mark leaves one backup that only `backup delete` removes.
+- BK22 and BK25 [were cured only in part](schedule-deleted-under-a-restore.md) at first.
+- Another cluster's restore is not seen at all, so remove the schedule first if the old cluster still runs.
+
+Tests: `ScheduledBackupsTest`, `BackupScheduleTest.aBackupDoesNotExpireWhileItIsBeingRestored`, and `StoreCommandsTest` for the exit code.

@@ -1,0 +1,5 @@
+package io.refloat.coordinator.gc;
+
+import io.refloat.storage.SpinModels;
+
+class ManifestModelTest extends SpinModels {}

@@ -1,0 +1,226 @@
+package io.refloat.server;
+
+import static io.refloat.protocol.control.CommandResult.State.DONE;
+import static io.refloat.server.SplitAheadTest.awaitNoTail;
+import static io.refloat.server.SplitAheadTest.lose;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.refloat.protocol.StorageLayout;
+import io.refloat.protocol.control.DeadLog;
+import io.refloat.protocol.control.HostingGrpc;
+import io.refloat.protocol.control.PrepareRequest;
+import io.refloat.protocol.control.ShardCommand;
+import io.refloat.protocol.control.Stretch;
+import io.refloat.protocol.data.Change;
+import io.refloat.protocol.data.Outcome;
+import io.refloat.server.checkpoint.CheckpointPolicy;
+import io.refloat.storage.memory.Faults;
+import io.refloat.storage.memory.Faults.Call;
+import io.refloat.storage.memory.Faults.Fate;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An heir that loads a shard from a draft, before any command has given it the shard. */
+class EarlyOpensTest {
+  private static final CheckpointPolicy EAGER = new CheckpointPolicy(1, Duration.ofMillis(100));
+  private static final List<String> ROWS = List.of("file", "last", "n", "run", "tail");
+
+  /** A dead server's shard, with a file, a run and a tail, of which {@code increment} is a part. */
+  private record Loss(
+      Testbed bed,
+      TestServer heir,
+      ShardRecord shard,
+      DeadLog log,
+      Change increment,
+      Outcome outcome) {
+    void draft(ShardCommand open) {
+      prepare(request().setManifest(log.getManifest()).addOpens(open));
+    }
+
+    void seal(DeadLog sealed) {
+      prepare(request().setSealed(sealed));
+    }
+
+    void open() {
+      var command = heir.request(bed.assign(shard, heir).open()).addDeadLogs(log);
+      assertThat(heir.command(command)).containsExactly(DONE);
+    }
+
+    void assertWhole() {
+      assertThat(heir.rowsOf(shard)).isEqualTo(ROWS);
+      assertThat(heir.write(increment)).isEqualTo(outcome);
+    }
+
+    void pause() throws InterruptedException {
+      bed.sleep(Duration.ofMillis(200));
+    }
+
+    private PrepareRequest.Builder request() {
+      return PrepareRequest.newBuilder().setTo(heir.addressee()).setOwner(log.getIncarnation());
+    }
+
+    private void prepare(PrepareRequest.Builder request) {
+      heir.send(HostingGrpc.getPrepareMethod(), request.build()).join();
+    }
+  }
+
+  private interface Script {
+    void run(Loss loss) throws Exception;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theCommandThenNeedsNoReadAndUntilThenNothingIsServedOrWritten(boolean draftIsFirst) {
+    run(
+        loss -> {
+          var calls = new ArrayList<Call>();
+          loss.heir()
+              .storage()
+              .inject(
+                  (call, _) -> {
+                    calls.add(call);
+                    return Fate.PROMPT;
+                  });
+          if (draftIsFirst) {
+            loss.draft(loss.shard().open());
+          }
+          loss.seal(loss.log());
+          if (!draftIsFirst) {
+            loss.draft(loss.shard().open());
+          }
+          loss.pause();
+          assertThat(calls).contains(Call.READ_LOG).doesNotContain(Call.COMMIT_FILE);
+          assertThat(loss.heir().inspect().getOpenShards()).isZero();
+          calls.clear();
+
+          loss.open();
+
+          assertThat(calls).doesNotContain(Call.READ_FILE, Call.READ_LOG);
+          loss.assertWhole();
+        });
+  }
+
+  @Test
+  void aShardThatStillHasEditsInAnEarlierLogIsLoadedEarlyToo() {
+    run(
+        loss -> {
+          loss.open();
+          loss.heir().put(loss.shard(), "tail", "again");
+          loss.heir().node().kill();
+          TestServer next = loss.bed().server("next");
+          DeadLog second = loss.bed().bequeath(loss.heir().incarnation());
+          var draft =
+              PrepareRequest.newBuilder()
+                  .setTo(next.addressee())
+                  .setOwner(second.getIncarnation())
+                  .addOpens(loss.shard().open())
+                  .addEarlierLogs(loss.log())
+                  .setSealed(second);
+          next.send(HostingGrpc.getPrepareMethod(), draft.build()).join();
+          loss.pause();
+
+          var open = loss.bed().assign(loss.shard(), next).open();
+          assertThat(open.getOpen().getBequestsCount()).isEqualTo(2);
+          assertThat(next.command(next.request(open).addDeadLogs(loss.log()).addDeadLogs(second)))
+              .containsExactly(DONE);
+
+          assertThat(next.inspect().getInherited().getEarlyShards()).isOne();
+          assertThat(next.rowsOf(loss.shard())).isEqualTo(ROWS);
+          assertThat(next.valueOf(loss.shard(), "tail")).isEqualTo("again");
+        });
+  }
+
+  @Test
+  void editsThatFollowedTheSealAreNotLost() {
+    run(
+        loss -> {
+          DeadLog.Builder sealed = loss.log().toBuilder();
+          Stretch.Builder last = sealed.getTailBuilder(sealed.getTailCount() - 1);
+          last.setEndEntry(last.getEndEntry() - 1);
+          if (last.getEndEntry() == last.getFirstEntry()) {
+            sealed.removeTail(sealed.getTailCount() - 1);
+          }
+          loss.draft(loss.shard().open());
+          loss.seal(sealed.build());
+          loss.pause();
+
+          loss.open();
+
+          loss.assertWhole();
+        });
+  }
+
+  @Test
+  void aDraftWithOtherFilesIsNotUsed() {
+    run(
+        loss -> {
+          ShardCommand.Builder draft = loss.shard().open().toBuilder();
+          draft.getOpenBuilder().clearFiles().setFilesLostThroughEpoch(Long.MAX_VALUE);
+          loss.draft(draft.build());
+          loss.seal(loss.log());
+          loss.pause();
+
+          loss.open();
+
+          loss.assertWhole();
+        });
+  }
+
+  @Test
+  void aLoadThatHasFailedBeforeTheCommandIsBegunAgain() {
+    run(
+        loss -> {
+          loss.heir().storage().inject(Faults.on(Call.READ_FILE, "", new Fate.LoseReply()));
+          loss.draft(loss.shard().open());
+          loss.seal(loss.log());
+          loss.pause();
+          loss.heir().storage().inject(Faults.NONE);
+
+          loss.open();
+
+          loss.assertWhole();
+        });
+  }
+
+  @Test
+  void falseAlarmsUseUpNoTurnsAndNoMemory() {
+    run(
+        loss -> {
+          for (int alarm = 0; alarm < 300; alarm++) {
+            loss.draft(loss.shard().open());
+            loss.seal(loss.log());
+            loss.bed().sleep(Duration.ofMillis(alarm % 2 == 0 ? 50 : 2_100));
+          }
+          loss.draft(loss.shard().open());
+          loss.seal(loss.log());
+          loss.pause();
+          loss.heir().storage().inject(new Testbed.Gate(Call.READ_FILE, ""));
+
+          loss.open();
+        });
+  }
+
+  private static void run(Script script) {
+    Testbed.run(
+        3,
+        bed -> {
+          TestServer owner = bed.server("owner", settings -> settings.withAhead(EAGER));
+          ShardRecord shard = bed.newShardOn(owner);
+          owner.put(shard, "file", "v");
+          owner.obey(shard.flush(1));
+          owner.put(shard, "run", "v");
+          awaitNoTail(bed, owner);
+          owner.storage().inject(new Testbed.Gate(Call.COMMIT_FILE, StorageLayout.AHEAD_FILES));
+          owner.put(shard, "tail", "v");
+          Change increment = bed.changes.increment(shard, "n", 1);
+          Outcome outcome = owner.write(increment);
+          TestServer heir = bed.server("heir");
+          owner.put(shard, "last", "v");
+          script.run(new Loss(bed, heir, shard, lose(bed, owner), increment, outcome));
+        });
+  }
+}

@@ -1,0 +1,7 @@
+package io.refloat.drill.simulated;
+
+class FirstSeedsTest extends SeedsTestCase {
+  FirstSeedsTest() {
+    super(0);
+  }
+}

@@ -1,0 +1,7 @@
+package io.refloat.drill.simulated;
+
+class MiddleSeedsTest extends SeedsTestCase {
+  MiddleSeedsTest() {
+    super(1);
+  }
+}
