@@ -292,7 +292,9 @@ public final class Admin {
 
   /**
    * Ascending keys that cut the shard which holds {@code key} into parts of about equal bytes, for
-   * reading them in parallel. There are fewer if it has too few rows in files, or does not serve.
+   * reading them in parallel. Each is that of a row which a read would return. There are fewer if
+   * the shard has too few such rows in files, and none if it does not serve or its server is too
+   * busy.
    */
   public List<ByteString> cutKeys(String table, ByteString key, int parts) {
     var request = CutShardRequest.newBuilder().setTable(table).setKey(key).setParts(parts);

@@ -3,6 +3,8 @@ package io.refloat.server;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import io.refloat.environment.Deadline;
+import io.refloat.environment.Environment;
 import io.refloat.protocol.DraftedOpens;
 import io.refloat.protocol.Routes;
 import io.refloat.protocol.control.Addressee;
@@ -52,11 +54,14 @@ final class HostingService {
   }
 
   void addTo(Routes routes) {
+    var cuts = new ReadersCuts(routes);
     routes
         .addBlocking(HostingGrpc.getCommandMethod(), process.environment(), this::command)
         .addBlocking(HostingGrpc.getFetchEditsMethod(), process.environment(), this::fetchEdits)
         .addBlocking(
-            HostingGrpc.getChooseSplitKeyMethod(), process.environment(), this::chooseSplitKey)
+            HostingGrpc.getChooseSplitKeyMethod(),
+            process.environment(),
+            it -> chooseSplitKey(it, cuts))
         .add(HostingGrpc.getPrepareMethod(), this::prepare)
         .add(HostingGrpc.getAttendMethod(), this::attend)
         .add(
@@ -97,7 +102,7 @@ final class HostingService {
     return RecoveryWire.encode(answer);
   }
 
-  private ChooseSplitKeyReply chooseSplitKey(ChooseSplitKeyRequest request) {
+  private ChooseSplitKeyReply chooseSplitKey(ChooseSplitKeyRequest request, ReadersCuts cuts) {
     HostedShard hosted =
         addressed(request.getTo()).findShard(new HostedShardId(request.getShardId()));
     Shard shard = hosted == null ? null : hosted.serving();
@@ -117,8 +122,13 @@ final class HostingService {
     }
     try {
       if (request.getParts() > 0) {
-        shard.cuts(request.getParts()).forEach(row -> reply.addCuts(ByteString.copyFrom(row)));
-        return reply.build();
+        Environment environment = process.environment();
+        var deadline =
+            Deadline.after(
+                environment, environment.stretched(process.settings().timeouts().call()));
+        return reply
+            .addAllCuts(cuts.of(shard, request.getShardId(), request.getParts(), deadline))
+            .build();
       }
       Midpoint midpoint = shard.midpoint();
       return reply.setKey(ByteString.copyFrom(midpoint.row())).setBytes(midpoint.bytes()).build();

@@ -1,7 +1,6 @@
 package io.refloat.shard;
 
 import io.refloat.shard.file.FileSample;
-import io.refloat.shard.file.ReadScope;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -17,27 +16,6 @@ import java.util.TreeMap;
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record Midpoint(long bytes, byte[] row) {
-  /**
-   * For each part, among all files together, by their sizes. Each file has at least one, and each
-   * costs a read.
-   */
-  private static final int SAMPLES = 16;
-
-  /** Its multiples spread evenly over the range from 0 to 1, however many are taken. */
-  private static final double GOLDEN_RATIO = (1 + Math.sqrt(5)) / 2;
-
-  /**
-   * Samples one file of a shard that has {@code allBytes}. Each is sampled at other places, by its
-   * {@code index}, since many files over the same keys would otherwise all give the same few rows.
-   */
-  static FileSample sample(
-      FileSample.Extent file, int index, long allBytes, int parts, ReadScope scope) {
-    long bytes = file.bytes();
-    int steps =
-        bytes <= 0 ? 0 : (int) Math.ceilDiv(bytes * SAMPLES * parts, Math.max(allBytes, bytes));
-    return FileSample.of(file, steps, (0.5 + index * GOLDEN_RATIO) % 1, scope);
-  }
-
   /** Ascending. A row that is larger than a part leaves fewer of them. */
   static List<byte[]> cuts(List<FileSample> files, int parts) {
     NavigableMap<byte[], Double> weights = weightsOf(files);

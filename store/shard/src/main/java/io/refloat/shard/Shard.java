@@ -2,6 +2,7 @@ package io.refloat.shard;
 
 import static java.util.Objects.requireNonNull;
 
+import io.refloat.environment.Deadline;
 import io.refloat.shard.budget.MemoryBudget.Use;
 import io.refloat.shard.budget.MemoryMeter;
 import io.refloat.shard.expiry.Expiry;
@@ -31,12 +32,10 @@ import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 
 /**
  * One opening of one shard. It keeps no threads: every method runs on its caller's, and any number
@@ -262,26 +261,23 @@ public final class Shard {
 
   /** Where it would best be split for its size. Reads some blocks of each file's index. */
   public Midpoint midpoint() {
-    return Midpoint.of(contents.sample(files -> sample(files, 2)));
+    return Midpoint.of(sample(2, () -> MemoryMeter.unlimited(context.budget(), Use.READ)));
   }
 
-  /** The rows that begin each but the first of so many parts, of about equal bytes in files. */
-  public List<byte[]> cuts(int parts) {
-    return Midpoint.cuts(contents.sample(files -> sample(files, parts)), parts);
+  /**
+   * The keys that begin each but the first of so many parts, of about equal bytes in files. Their
+   * rows may be deleted or expired.
+   *
+   * @throws MemoryMeter.LateException once the deadline has passed
+   */
+  public List<byte[]> cuts(int parts, Deadline deadline) {
+    return Midpoint.cuts(
+        sample(parts, () -> MemoryMeter.forRead(context.budget(), deadline)), parts);
   }
 
-  /** Many files at once: a busy shard has dozens, and then its reads are slowest too. */
-  private List<FileSample> sample(List<SortedFile> files, int parts) {
-    List<FileSample.Extent> extents = inParallel(files, FileSample.Extent::of);
-    long bytes = extents.stream().mapToLong(FileSample.Extent::bytes).sum();
-    return inParallel(
-        IntStream.range(0, extents.size()).boxed().toList(),
-        (i, scope) -> Midpoint.sample(extents.get(i), i, bytes, parts, scope));
-  }
-
-  private <T, R> List<R> inParallel(List<T> items, BiFunction<T, ReadScope, R> read) {
-    Function<T, R> one = item -> unhurried(scope -> read.apply(item, scope));
-    return Prefetcher.of(context.environment(), items, one).all();
+  private List<FileSample> sample(int parts, Supplier<MemoryMeter> meters) {
+    return contents.sample(
+        files -> new ShardSampler(context.environment(), meters).sample(files, parts));
   }
 
   public ShardFiles files() {

@@ -46,6 +46,7 @@ public record FileSample(long bytes, List<byte[]> rows) {
     SortedFile file = extent.file();
     var rows = new ArrayList<byte[]>();
     for (int step = 0; step < steps; step++) {
+      scope.checkDeadline();
       long offset = extent.from() + (long) (extent.bytes() * (step + phase) / steps);
       StoredCell entry = findBlock(index -> firstEndingAfter(offset, index), file, scope);
       // The key of an entry need not be a row's.
