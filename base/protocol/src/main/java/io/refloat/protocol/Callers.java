@@ -21,6 +21,8 @@ public final class Callers {
   private static final Context.Key<Duration> UPLOAD =
       Context.keyWithDefault("upload", Duration.ZERO);
 
+  static final Context.Key<BulkyWriteQueue.Turn> TURN = Context.key("turn");
+
   /**
    * On a stream that calls share: gives a context that ends with the call that is being handled.
    */
@@ -59,6 +61,15 @@ public final class Callers {
   /** Hands a request over, with its {@link #uploadTime}. */
   public static void afterUpload(Duration took, Runnable handOver) {
     Context.current().withValue(UPLOAD, took).run(handOver);
+  }
+
+  /**
+   * For a handler that holds a write after the first part of its reply. If the write has waited for
+   * its turn, it keeps that until the result is run, which must be just once.
+   */
+  public static Runnable keepTurn() {
+    BulkyWriteQueue.Turn turn = TURN.get();
+    return turn == null ? () -> {} : turn.keep();
   }
 
   /** Makes something of a caller's hashes. */

@@ -20,6 +20,7 @@ import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoopGroup;
 import io.refloat.environment.Metrics;
 import io.refloat.environment.Timeouts;
+import io.refloat.protocol.data.DataGrpc;
 import io.refloat.protocol.lanes.LanePort;
 import io.refloat.protocol.paths.PeerPaths;
 import io.refloat.protocol.security.AccessControl;
@@ -160,8 +161,15 @@ record GrpcPort(
     Routes.Route<Q, R> metered = meter.metered();
     ServerCallHandler<Screened<Q>, R> handler =
         ServerCalls.asyncUnaryCall((request, caller) -> answer(metered, request, caller));
-    service.addMethod(
-        screen.guard(route.method()), new LargeRequestAdmission<>(handler, route.arrivingBytes()));
+    var admitted = new LargeRequestAdmission<>(handler, route.arrivingBytes());
+    if (route.method().equals(DataGrpc.getWriteMethod())) {
+      long roomBytes = LargeRequestAdmission.roomWithin(route.arrivingBytes());
+      service.addMethod(
+          QueuedWrites.forPort(screen.guard(route.method())),
+          new QueuedWrites<>(handler, admitted, roomBytes));
+    } else {
+      service.addMethod(screen.guard(route.method()), admitted);
+    }
     if (CallStreams.mayShare(route.method())) {
       var twin = CallStreams.twinOf(route.method());
       service.addMethod(

@@ -2,13 +2,11 @@ package io.refloat.protocol;
 
 import com.google.common.primitives.Ints;
 import com.google.protobuf.MessageLite;
-import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
 import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import io.grpc.Grpc;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
-import io.grpc.Status;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Bounds the large requests that are still arriving for one method. gRPC gathers any number of them
  * side by side before a handler sees one, so a caller announces the size, and a call that there is
- * no room for is refused before its bytes are kept.
+ * no room for is refused before its bytes are kept. Bulky writes {@linkplain QueuedWrites wait}
+ * instead.
  *
  * <p>An announcement costs its caller nothing. So it counts in full only against its own
  * connection. Against others it counts for a moment, and as far as bytes have followed it. What is
@@ -42,7 +41,6 @@ final class LargeRequestAdmission<Q, R> implements ServerCallHandler<Q, R> {
 
   private final ServerCallHandler<Q, R> handler;
   private final long limitBytes;
-  private final LargeRequestFairness seniority = new LargeRequestFairness();
 
   // Guarded by this.
   private final Map<Object, Long> announcedByConnection = new HashMap<>();
@@ -50,9 +48,18 @@ final class LargeRequestAdmission<Q, R> implements ServerCallHandler<Q, R> {
 
   LargeRequestAdmission(ServerCallHandler<Q, R> handler, long limitBytes) {
     this.handler = handler;
-    // Half, so that callers who announce their requests seldom meet the guard.
-    this.limitBytes =
-        limitBytes == Long.MAX_VALUE ? limitBytes : Math.min(limitBytes, BufferShares.ARRIVING / 2);
+    this.limitBytes = limitBytes == Long.MAX_VALUE ? limitBytes : roomWithin(limitBytes);
+  }
+
+  /** At most half of the guard's, so that callers who announce their requests seldom meet it. */
+  static long roomWithin(long limitBytes) {
+    return Math.min(limitBytes, BufferShares.ARRIVING / 2);
+  }
+
+  /** Zero if nothing is. */
+  static int announcedIn(Metadata headers) {
+    String announced = headers.get(SIZE);
+    return announced == null ? 0 : Objects.requireNonNullElse(Ints.tryParse(announced), 0);
   }
 
   /** The headers that announce a request. */
@@ -70,34 +77,18 @@ final class LargeRequestAdmission<Q, R> implements ServerCallHandler<Q, R> {
 
   @Override
   public ServerCall.Listener<Q> startCall(ServerCall<Q, R> call, Metadata headers) {
-    String announced = headers.get(SIZE);
-    Integer bytes = announced == null ? null : Ints.tryParse(announced);
-    if (bytes == null || bytes < LARGE_BYTES || limitBytes == Long.MAX_VALUE) {
+    int bytes = announcedIn(headers);
+    if (bytes < LARGE_BYTES || limitBytes == Long.MAX_VALUE) {
       return handler.startCall(call, headers);
     }
     Object connection =
         Objects.requireNonNull(call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR));
     var claim = new Claim(connection, bytes, StreamGuard.arrivalOfCurrent(), System.nanoTime());
-    boolean bulky = bytes >= Limits.BULKY_REQUEST_BYTES;
-    if (fillsTheRoom(connection)) {
-      return refuse(call); // nobody has passed it, so this earns it no seniority
+    if (!tryAdd(claim)) {
+      call.close(NoRoom.TO_ARRIVE, new Metadata());
+      return new ServerCall.Listener<>() {};
     }
-    ServerCall<Q, R> watched = bulky ? new Turn(call, connection) : call;
-    if ((bulky && seniority.mustMakeWay(connection, claim.sinceNanos)) || !tryAdd(claim)) {
-      return refuse(watched);
-    }
-    return new Arrival(handler.startCall(watched, headers), claim);
-  }
-
-  private ServerCall.Listener<Q> refuse(ServerCall<Q, R> call) {
-    call.close(
-        Status.RESOURCE_EXHAUSTED.withDescription("too many large requests are arriving"),
-        new Metadata());
-    return new ServerCall.Listener<>() {};
-  }
-
-  private synchronized boolean fillsTheRoom(Object connection) {
-    return announcedByConnection.getOrDefault(connection, 0L) >= limitBytes;
+    return new Arrival(handler.startCall(call, headers), claim);
   }
 
   /** Judged by what came before, so that smaller requests cannot starve the largest. */
@@ -123,26 +114,6 @@ final class LargeRequestAdmission<Q, R> implements ServerCallHandler<Q, R> {
     recentClaims.remove(claim);
     announcedByConnection.computeIfPresent(
         claim.connection, (connection, bytes) -> bytes == claim.bytes ? null : bytes - claim.bytes);
-  }
-
-  /** Sees how a call ends, since the room that it lacks may be here or further in. */
-  private final class Turn extends SimpleForwardingServerCall<Q, R> {
-    private final Object connection;
-
-    Turn(ServerCall<Q, R> call, Object connection) {
-      super(call);
-      this.connection = connection;
-    }
-
-    @Override
-    public void close(Status status, Metadata trailers) {
-      if (status.getCode() == Status.Code.RESOURCE_EXHAUSTED) {
-        seniority.refused(connection, System.nanoTime());
-      } else {
-        seniority.admitted(connection);
-      }
-      super.close(status, trailers);
-    }
   }
 
   /** Holds its room until the handler has been given the request, or the call has ended. */

@@ -16,11 +16,13 @@ import io.refloat.environment.RetryPatience;
 import io.refloat.protocol.admin.LocateRequest;
 import io.refloat.protocol.admin.WatchMapRequest;
 import io.refloat.protocol.admin.WatchMapsRequest;
+import io.refloat.protocol.data.WriteRequest;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the calls on one channel, alone or on shared streams. Safe to use from any thread. */
@@ -31,6 +33,9 @@ final class PeerCalls {
 
   /** Set whenever a shared stream ends without having connected. */
   volatile boolean hasFailed;
+
+  /** As the end of the last bulky write said. An older build would never say "go ahead". */
+  private volatile boolean hasQueue;
 
   private final Map<String, ClientCallMux> streamsByMethod = new ConcurrentHashMap<>();
 
@@ -97,22 +102,52 @@ final class PeerCalls {
     Deadline first = Deadline.after(NANOSECONDS.convert(patience.usual()), NANOSECONDS);
     Deadline last = first.offset(patience.longest().minus(patience.usual()).toNanos(), NANOSECONDS);
     Context.CancellableContext context = untilStalled(first, last, patience.usual());
-    ClientCall<Q, R> call = newCall(context, method, optionsFor(request).withDeadline(last));
+    CallOptions options = optionsFor(request).withDeadline(last);
     var reply = new CompletableFuture<R>();
-    call.start(new ReplyListener<>(reply), LargeRequestAdmission.announce(request));
-    call.request(1);
-    call.sendMessage(request);
-    call.halfClose();
+    ClientCall<Q, R> call;
+    boolean isBulky = request instanceof WriteRequest write && QueuedWrites.isBulky(write);
+    Consumer<Metadata> onTrailers =
+        isBulky ? it -> hasQueue = QueuedWrites.isOfferedIn(it) : unused -> {};
+    if (isBulky && hasQueue) {
+      call = newCall(context, QueuedWrites.forCaller(method), options);
+      synchronized (reply) {
+        call.start(
+            new ReplyListener<>(reply, () -> sendUnlessOver(call, request, reply), onTrailers),
+            QueuedWrites.announce((WriteRequest) request));
+        call.request(1);
+      }
+    } else {
+      call = newCall(context, method, options);
+      call.start(
+          new ReplyListener<>(reply, () -> {}, onTrailers),
+          LargeRequestAdmission.announce(request));
+      call.request(1);
+      call.sendMessage(request);
+      call.halfClose();
+    }
     reply.whenComplete(
         (value, failure) -> {
           // gRPC would go on sending a request that has been refused, with its retries queued
           // behind.
           if (reply.isCancelled() || (failure != null && LargeRequestAdmission.isLarge(request))) {
-            call.cancel("abandoned by the caller", null);
+            synchronized (reply) {
+              call.cancel("abandoned by the caller", null);
+            }
           }
           context.close();
         });
     return reply;
+  }
+
+  /** gRPC's calls are not safe to share, and another thread may be cancelling this one. */
+  private static <Q> void sendUnlessOver(
+      ClientCall<Q, ?> call, Q request, CompletableFuture<?> reply) {
+    synchronized (reply) {
+      if (!reply.isDone()) {
+        call.sendMessage(request);
+        call.halfClose();
+      }
+    }
   }
 
   /** Every client always has such calls open. A server's are watched as any other. */
@@ -155,10 +190,19 @@ final class PeerCalls {
 
   private static final class ReplyListener<R> extends ClientCall.Listener<R> {
     private final CompletableFuture<R> reply;
+    private final Runnable onHeaders;
+    private final Consumer<Metadata> onTrailers;
     private @Nullable R message;
 
-    ReplyListener(CompletableFuture<R> reply) {
+    ReplyListener(CompletableFuture<R> reply, Runnable onHeaders, Consumer<Metadata> onTrailers) {
+      this.onTrailers = onTrailers;
       this.reply = reply;
+      this.onHeaders = onHeaders;
+    }
+
+    @Override
+    public void onHeaders(Metadata headers) {
+      onHeaders.run();
     }
 
     @Override
@@ -168,6 +212,7 @@ final class PeerCalls {
 
     @Override
     public void onClose(Status status, Metadata trailers) {
+      onTrailers.accept(trailers);
       if (status.isOk() && message != null) {
         reply.complete(message);
       } else {

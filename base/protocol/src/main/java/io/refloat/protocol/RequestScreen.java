@@ -29,9 +29,6 @@ final class RequestScreen<Q> implements Marshaller<Screened<Q>> {
   /** A question must also take no more of the heap than this, a part of what its stream may. */
   private static final int TINY_HEAP_BYTES = 4 << 10;
 
-  private static final Status NO_ROOM =
-      Status.RESOURCE_EXHAUSTED.withDescription("too many large requests are being answered");
-
   private final Marshaller<Q> parser;
   private final RequestLimit limit;
   private final boolean isOfQuestion;
@@ -108,7 +105,7 @@ final class RequestScreen<Q> implements Marshaller<Screened<Q>> {
     try {
       Runnable release = reserve(request.newInput());
       if (release == null) {
-        throw NO_ROOM.asRuntimeException();
+        throw NoRoom.TO_PARSE.asRuntimeException();
       }
       release.run();
     } catch (IOException e) {
@@ -124,7 +121,7 @@ final class RequestScreen<Q> implements Marshaller<Screened<Q>> {
       return Screened.refused(Status.INVALID_ARGUMENT.withDescription(e.getMessage()));
     }
     if (release == null) {
-      return Screened.refused(NO_ROOM);
+      return Screened.refused(NoRoom.TO_PARSE);
     }
     try {
       return Screened.passed(parse.get(), release);

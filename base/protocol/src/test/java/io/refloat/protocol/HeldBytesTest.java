@@ -4,17 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.Context;
 import io.grpc.Metadata;
-import io.refloat.environment.Environment;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
 class HeldBytesTest {
   private static final Duration STEP = HeldBytes.DEADLINE.dividedBy(4);
 
-  private final Steps time = new Steps();
+  private final SteppedTime time = new SteppedTime(STEP);
   private final HeldBytes held = new HeldBytes(1 << 20, "too slow", time);
   private final StreamGuard stream =
       (StreamGuard)
@@ -86,50 +84,5 @@ class HeldBytesTest {
     }
 
     assertThat(call.isCancelled()).isFalse();
-  }
-
-  /** Every alarm rings at the next step. The simulation is built after this module. */
-  private static final class Steps implements Environment {
-    private final List<Runnable> alarms = new ArrayList<>();
-    private long nanos;
-
-    void step() {
-      nanos += STEP.toNanos();
-      List<Runnable> due = List.copyOf(alarms);
-      alarms.clear();
-      due.forEach(Runnable::run);
-    }
-
-    @Override
-    public long nanos() {
-      return nanos;
-    }
-
-    @Override
-    public Alarm after(Duration delay, Runnable action) {
-      assertThat(delay).isEqualTo(STEP);
-      alarms.add(action);
-      return () -> alarms.remove(action);
-    }
-
-    @Override
-    public long wallMicros() {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public RandomGenerator random() {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public Thread start(String name, Runnable work) {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public Thread startDedicated(String name, Runnable work) {
-      throw new UnsupportedOperationException();
-    }
   }
 }

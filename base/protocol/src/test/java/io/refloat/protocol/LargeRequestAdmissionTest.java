@@ -7,10 +7,12 @@ import static org.awaitility.Awaitility.await;
 import com.google.protobuf.ByteString;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
+import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.refloat.protocol.data.Change;
 import io.refloat.protocol.data.DataGrpc;
+import io.refloat.protocol.data.Progress;
 import io.refloat.protocol.data.WriteReply;
 import io.refloat.protocol.data.WriteRequest;
 import java.time.Duration;
@@ -23,7 +25,6 @@ class LargeRequestAdmissionTest {
   private static final int ROOM_BYTES = 1 << 20;
   private static final WriteRequest SMALL = requestOf(100);
   private static final WriteRequest LARGE = requestOf(2 * ROOM_BYTES);
-  private static final WriteRequest FINDS_NO_ROOM = requestOf(ROOM_BYTES);
 
   @AutoClose private final GrpcNetwork network = new GrpcNetwork();
 
@@ -84,21 +85,6 @@ class LargeRequestAdmissionTest {
   }
 
   @Test
-  void aConnectionThatIsAlwaysAnsweredMakesWayForOneThatIsAlwaysRefused() {
-    try (var unlucky = new GrpcNetwork()) {
-      await()
-          .atMost(Duration.ofSeconds(30))
-          .until(
-              () ->
-                  send(unlucky, FINDS_NO_ROOM) == Status.Code.RESOURCE_EXHAUSTED
-                      && send(LARGE) == Status.Code.RESOURCE_EXHAUSTED);
-
-      assertThat(send(SMALL)).isEqualTo(Status.Code.OK);
-      assertThat(send(unlucky, LARGE)).isEqualTo(Status.Code.OK);
-    }
-  }
-
-  @Test
   void nobodyMakesWayForAConnectionThatOnlyItsOwnAnnouncementsKeepOut() {
     assertThat(send(SMALL)).as("connecting").isEqualTo(Status.Code.OK);
     network
@@ -115,22 +101,55 @@ class LargeRequestAdmissionTest {
     }
   }
 
+  @Test
+  void onceAPortHasOfferedItsQueueBulkyWritesWaitThereAndAreNotRefused() {
+    assertThat(hadATurn(LARGE)).as("before the offer").isFalse();
+    network
+        .channel(server.address())
+        .newCall(DataGrpc.getWriteMethod(), CallOptions.DEFAULT)
+        .start(new ClientCall.Listener<>() {}, LargeRequestAdmission.announce(LARGE));
+
+    assertThat(hadATurn(LARGE)).isTrue();
+    assertThat(hadATurn(SMALL)).isFalse();
+  }
+
+  private boolean hadATurn(WriteRequest request) {
+    WriteReply reply =
+        network
+            .call(server.address(), DataGrpc.getWriteMethod(), request, Duration.ofMinutes(1))
+            .join();
+    return reply.getProgress().getCreditBytes() > 0;
+  }
+
+  /** Its credit says whether the request has had a turn in the queue. */
   private static CompletableFuture<WriteReply> answer(WriteRequest request) {
-    if (request.equals(FINDS_NO_ROOM)) {
-      throw Status.RESOURCE_EXHAUSTED.asRuntimeException();
-    }
-    return completedFuture(WriteReply.getDefaultInstance());
+    var progress = Progress.newBuilder().setCreditBytes(Callers.TURN.get() == null ? 0 : 1);
+    return completedFuture(WriteReply.newBuilder().setProgress(progress).build());
   }
 
   private Status.Code send(WriteRequest request) {
     return send(network, request);
   }
 
+  /** As a caller that does not wait in the queue. */
   private Status.Code send(GrpcNetwork from, WriteRequest request) {
-    return from.call(server.address(), DataGrpc.getWriteMethod(), request, Duration.ofMinutes(1))
-        .handle((reply, failure) -> failure == null ? Status.OK : Status.fromThrowable(failure))
-        .join()
-        .getCode();
+    var options = CallOptions.DEFAULT.withDeadlineAfter(Duration.ofMinutes(1));
+    var call = from.channel(server.address()).newCall(DataGrpc.getWriteMethod(), options);
+    var code = new CompletableFuture<Status.Code>();
+    call.start(
+        new ClientCall.Listener<>() {
+          @Override
+          public void onClose(Status status, Metadata trailers) {
+            code.complete(status.getCode());
+          }
+        },
+        LargeRequestAdmission.announce(request));
+    call.request(1);
+    call.sendMessage(request);
+    call.halfClose();
+    code.join();
+    call.cancel("what is left of a refused request", null);
+    return code.join();
   }
 
   private static WriteRequest requestOf(int bytes) {

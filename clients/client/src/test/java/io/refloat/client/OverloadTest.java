@@ -200,6 +200,30 @@ class OverloadTest {
         });
   }
 
+  @Test
+  void aWriteThatWasOnlyRefusedUnreadTimesOutWithNoEffect() {
+    assertThat(effectOfBulkyWriteThatGets("too many large requests are arriving"))
+        .isEqualTo(Effect.NONE);
+    assertThat(effectOfBulkyWriteThatGets("too many large requests are being answered"))
+        .isEqualTo(Effect.NONE);
+    assertThat(effectOfBulkyWriteThatGets("RST_STREAM closed stream")).isEqualTo(Effect.UNKNOWN);
+  }
+
+  private static Effect effectOfBulkyWriteThatGets(String words) {
+    var effects = new ArrayList<Effect>();
+    run(
+        (driver, table, server) -> {
+          server.onChange =
+              _ -> {
+                throw Status.RESOURCE_EXHAUSTED.withDescription(words).asRuntimeException();
+              };
+          var write = table.writeAsync(RowChange.of("r").put("f", "q", "x".repeat(1 << 20)));
+          write.exceptionally(_ -> null).join();
+          effects.add(((RefloatException) write.exceptionNow()).effect());
+        });
+    return effects.getFirst();
+  }
+
   /** Leaves what its ten retries have earned, which is one more. */
   private static void spendTheBudget(SimulatedNode driver, Table table, Server server)
       throws InterruptedException {

@@ -4,6 +4,7 @@ import io.grpc.Status;
 import io.refloat.client.routing.RequestFailure.Reason;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
+import io.refloat.protocol.NoRoom;
 import io.refloat.protocol.WrongClusterException;
 import io.refloat.protocol.data.Change;
 import io.refloat.protocol.data.Refusal;
@@ -195,7 +196,8 @@ record Setback(
     }
     boolean hadNoRoom =
         code == Status.Code.RESOURCE_EXHAUSTED && sent.call.lanes().get(0).key.bulky();
-    return retry(Effect.UNKNOWN, hadNoRoom ? Next.PAUSE_LANE : Next.BACK_OFF, trouble);
+    Effect effect = !sent.isHeardOf() && NoRoom.isWhy(status) ? Effect.NONE : Effect.UNKNOWN;
+    return retry(effect, hadNoRoom ? Next.PAUSE_LANE : Next.BACK_OFF, trouble);
   }
 
   /** These would otherwise look like a server that is down. */

@@ -253,7 +253,13 @@ public final class DataService {
     if (!admission.isGranted()) {
       return completedFuture(refuseAll(operations, admission, 0));
     }
-    PendingCall<A, R> pending = pending(call, desk, admission, admission::release);
+    Runnable endTurn = Callers.keepTurn();
+    Runnable release =
+        () -> {
+          admission.release();
+          endTurn.run();
+        };
+    PendingCall<A, R> pending = pending(call, desk, admission, release);
     pending.keepCallerWaiting(holds);
     Supplier<TimeChecks.Check> checks =
         () ->
