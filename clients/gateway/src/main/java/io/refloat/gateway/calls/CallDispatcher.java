@@ -11,6 +11,7 @@ import io.grpc.ServerStreamTracer;
 import io.grpc.ServerTransportFilter;
 import io.grpc.Status;
 import io.refloat.client.RefloatClient;
+import io.refloat.environment.ComputeTurns;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Metrics;
 import io.refloat.protocol.security.AccessControl;

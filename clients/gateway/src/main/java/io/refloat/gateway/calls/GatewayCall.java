@@ -12,6 +12,7 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.internal.GrpcUtil;
 import io.refloat.client.Table;
+import io.refloat.environment.ComputeTurns;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Signal;
 import io.refloat.environment.Timeouts;

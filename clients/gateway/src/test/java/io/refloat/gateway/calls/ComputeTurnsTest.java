@@ -2,6 +2,7 @@ package io.refloat.gateway.calls;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.refloat.environment.ComputeTurns;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
 import java.time.Duration;

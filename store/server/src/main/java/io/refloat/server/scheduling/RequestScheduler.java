@@ -1,5 +1,6 @@
 package io.refloat.server.scheduling;
 
+import io.refloat.environment.ComputeTurns;
 import io.refloat.environment.Deadline;
 import io.refloat.environment.Environment;
 import io.refloat.environment.WorkerPool;
@@ -66,6 +67,7 @@ public final class RequestScheduler implements AutoCloseable {
   private final ReadConcurrency concurrency;
   private final WorkerPool workers;
   private final TurnBudget turns;
+  private final ComputeTurns givingWay;
   private final FairQueue processors;
   private final FairQueue storage;
 
@@ -106,6 +108,7 @@ public final class RequestScheduler implements AutoCloseable {
             () -> (double) flows.countOverloaded());
     backlogEndsNanos = environment.nanos();
     gaveWayNanos = backlogEndsNanos;
+    givingWay = new ComputeTurns(environment);
     turns = new TurnBudget(environment, afterTurn);
     // Dedicated, since cheap threads are never preempted, and would keep every other from running.
     workers = new WorkerPool(environment, "processor", processorSlots(false));
@@ -247,7 +250,7 @@ public final class RequestScheduler implements AutoCloseable {
         && environment.nanos() - gaveWayNanos > STARVED_ROUND_NANOS / storageSlots()) {
       gaveWayNanos = environment.nanos();
       try {
-        environment.sleep(Duration.ZERO);
+        givingWay.await();
       } catch (InterruptedException _) {
         Thread.currentThread().interrupt();
       }

@@ -9,6 +9,7 @@ import io.refloat.environment.Deadline;
 import io.refloat.shard.budget.MemoryBudget;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -78,6 +79,32 @@ class RequestSchedulerTest {
 
           assertThat(node.since(start)).isLessThan(ofSeconds(2));
           simulation.await("all are done", ofMinutes(1), () -> done.get() == 1_000);
+        });
+  }
+
+  /** Reads that came back at once would keep a carrier's queue full, and give way to nobody. */
+  @Test
+  void aReadThatGivesWayOnAStarvedServerLeavesAGapForOtherQueues() {
+    Simulation.run(
+        1,
+        simulation -> {
+          SimulatedNode node = simulation.driver();
+          var scheduler =
+              new RequestScheduler(node, new MemoryBudget(node, 32 << 20), Runnable::run);
+          Flow flow = Admissions.flowOf(scheduler, Caller.NAMELESS, 1);
+          simulation.showSlowdown(10);
+          node.leap(ofSeconds(1));
+          long start = node.nanos();
+          var gap = new CompletableFuture<Duration>();
+
+          scheduler.await(
+              flow,
+              0,
+              Deadline.after(node, ofMinutes(1)),
+              () -> () -> gap.complete(node.since(start)),
+              () -> {});
+
+          assertThat(gap.join()).isGreaterThanOrEqualTo(Duration.ofNanos(100_000));
         });
   }
 }

@@ -1,6 +1,5 @@
-package io.refloat.gateway.calls;
+package io.refloat.environment;
 
-import io.refloat.environment.Environment;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 
@@ -11,19 +10,19 @@ import java.util.concurrent.Semaphore;
  * Costly calls that only yielded, or slept side by side, would keep theirs full, and a call in any
  * other would never run. See journal/bugs/costly-filters-starved-the-gateway.md.
  */
-final class ComputeTurns {
+public final class ComputeTurns {
   /** Long enough for a carrier to find its queue empty, and far shorter than a turn. */
   private static final Duration PAUSE = Duration.ofNanos(100_000);
 
   private final Semaphore next = new Semaphore(1, true);
   private final Environment environment;
 
-  ComputeTurns(Environment environment) {
+  public ComputeTurns(Environment environment) {
     this.environment = environment;
   }
 
   /** Gives the processor up until all who asked earlier have begun their turns. */
-  void await() throws InterruptedException {
+  public void await() throws InterruptedException {
     next.acquire();
     try {
       environment.sleep(PAUSE);
