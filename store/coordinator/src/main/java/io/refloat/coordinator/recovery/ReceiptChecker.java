@@ -31,7 +31,8 @@ import org.slf4j.LoggerFactory;
  * takes several disks that went back in time:
  * journal/bugs/two-old-disks-look-like-a-shorter-log.md. A client's word is only reported. If it
  * kept shards offline, any reader could stop the cluster. And it counts as a loss only from a role
- * that could have destroyed that data anyway. From others it is one of the {@link LossClaims}.
+ * that could have destroyed that data anyway, which a writer cannot: a log has every table's edits.
+ * From others it is one of the {@link LossClaims}.
  */
 public final class ReceiptChecker {
   private static final Logger log = LoggerFactory.getLogger(ReceiptChecker.class);
@@ -102,8 +103,6 @@ public final class ReceiptChecker {
       Transaction<ClusterState, ClusterChange, Effect> transaction,
       CheckReceiptsRequest request,
       Optional<CertificateHolder> caller) {
-    Optional<CertificateHolder> noWriter =
-        caller.filter(it -> !it.role().includes(AccessRole.READ_WRITE));
     Optional<CertificateHolder> noAdmin =
         caller.filter(it -> !it.role().includes(AccessRole.ADMIN));
     var reply = CheckReceiptsReply.newBuilder().setLogEnds(endsAfter(request.getFencesKnown()));
@@ -111,7 +110,7 @@ public final class ReceiptChecker {
       long server = fence.server().value();
       long seenEnd = request.getSeenEndsOrDefault(server, 0);
       if (seenEnd > fence.end()
-          && reportOrClaim(transaction, StorageLayout.serverLog(server), seenEnd, noWriter)) {
+          && reportOrClaim(transaction, StorageLayout.serverLog(server), seenEnd, noAdmin)) {
         reply.addLostLogs(server);
       }
     }
