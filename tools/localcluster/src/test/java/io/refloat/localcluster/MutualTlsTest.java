@@ -13,6 +13,7 @@ import io.grpc.MethodDescriptor;
 import io.grpc.ServiceDescriptor;
 import io.grpc.Status;
 import io.refloat.environment.Metrics;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.Routes;
@@ -97,7 +98,8 @@ class MutualTlsTest {
   }
 
   @Test
-  void aNodeTakesNoListOfRevokedHoldersFromAnother() throws IOException {
+  @KnownBug(id = "N44", failsWith = "at the other node")
+  void aHolderThatOneNodeHasRevokedGetsInAtNoOther() throws IOException {
     Path stolen = authority.issue(new CertificateHolder("alice", ADMIN), List.of(), DAY);
     Path informed = authority.issue(new CertificateHolder("informed", NODE), List.of(), DAY);
     Files.writeString(informed.resolve(TlsFiles.REVOKED), "alice\n");
@@ -105,12 +107,8 @@ class MutualTlsTest {
         var port = other.listen(ANY_PORT, locating())) {
       assertThat(locate(port.address(), informed)).isEqualTo(Status.Code.OK);
 
-      assertThat(locate(port.address(), stolen)).as("at the other node").isEqualTo(Status.Code.OK);
-    }
-    try (var own = new GrpcNetwork(Optional.of(read(informed)), Metrics.NONE);
-        var port = own.listen(ANY_PORT, locating())) {
       assertThat(locate(port.address(), stolen))
-          .as("where it is listed")
+          .as("at the other node")
           .isNotEqualTo(Status.Code.OK);
     }
   }

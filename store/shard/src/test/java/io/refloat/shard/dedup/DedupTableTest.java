@@ -4,6 +4,7 @@ import static io.refloat.shard.fixture.Words.APPLIED;
 import static io.refloat.shard.fixture.Words.counted;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.refloat.knownbug.KnownBug;
 import io.refloat.shard.ShardSettings;
 import io.refloat.shard.model.ChangeId;
 import io.refloat.shard.model.Outcome;
@@ -169,7 +170,8 @@ class DedupTableTest {
 
   /** As when a log is replayed, which does not say who sent what. */
   @Test
-  void anOutcomeThatAWriterWithManyIdsPushesOutIsUnknownAndNotNew() {
+  @KnownBug(id = "R3", failsWith = "but was: Forgotten")
+  void aWriterWithManyIdsAndHighStampsPushesOutNoOtherClientsOutcome() {
     var memory = new DedupTable(1 << 20);
     var honest = new ChangeId(1, 5, 900 * MINUTE, 5);
     memory.remember(honest, APPLIED);
@@ -178,7 +180,7 @@ class DedupTableTest {
       memory.remember(new ChangeId(client, 1, 1L << 62, 0), APPLIED);
     }
 
-    assertThat(memory.recall(honest)).isInstanceOf(Outcome.Forgotten.class);
+    assertThat(memory.recall(honest)).isEqualTo(APPLIED);
   }
 
   /** Each idempotency token is a client of its own, and its start time is its stamp. */
