@@ -18,4 +18,11 @@ To ignore such callers was not built, since a reader may be the only witness. No
 **A third verdict.** At first a claim failed no check, so a true loss that only a reader had seen gave "all is well". Neither of two verdicts is right, since a true report looks just like a false one. `check` now says `in_doubt`, names the claimants and exits with 3.
 A script that tests for 0 is told, and one that pages only for 1 cannot be set off by a reader. To count a claim as a violation would have brought the first bug back. `aReadersReportFailsTheCheck` runs the command, and was seen to fail.
 
-**Cost.** Claims are kept in memory. After a takeover one returns only if its client still runs. A writer can still make up the loss of a fenced log, and without TLS anybody can.
+**Cost.** Claims are kept in memory. After a takeover one returns only if its client still runs. Without TLS anybody can still make up a loss, as anybody can drop a table.
+
+## A writer could still make up the loss of a log
+
+A reading of this page at `4aec7cd4` listed that as a bug. We had argued that a writer could have destroyed the data anyway. But a log has the edits of every table, and grants keep a writer to a few.
+So now only an admin's or a node's report is a loss, for logs as for operations. A gateway reports as a node.
+
+`MadeUpLossTest` was seen to fail without the fix. The cost is that a true loss which only a writer saw makes `check` exit with 3 and not 1, and is listed only while that writer runs. Its own requests fail as before.

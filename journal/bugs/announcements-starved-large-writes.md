@@ -1,6 +1,6 @@
 # A caller that only announced requests starved others' large writes
 
-Id: X12. Status: fixed.
+Id: X12. Status: fixed. [A queue](large-writes-had-no-queue.md) has since replaced `LargeRequestFairness` and its tests.
 
 Found by: a tester, with real processes, who attacked [the fix for S21](large-writes-were-passed-again-and-again.md), which had caused it.
 

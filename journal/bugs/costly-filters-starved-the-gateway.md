@@ -1,6 +1,6 @@
 # A few costly filters kept a gateway from running any other call
 
-Status: fixed.
+Id: GT4, CI1. Status: fixed.
 
 Found by: CI. In `HostileCallerTest`, sixteen scans run a pattern that would take hours, and a plain write beside them ended with `DEADLINE_EXCEEDED`. The test had passed for a long time. Nothing was lost.
 
@@ -34,5 +34,12 @@ The failing case in loops, on cores that had other work. Up to a second of each 
 The write has 60 s, and no loop reached that. So we reproduced the starvation and its long tail, and not the failure itself.
 
 Not built: as many permits as there are carriers, less one. A permit must be given back wherever a call waits, and one that is forgotten stops every costly filter. With one carrier it does not help at all.
+
+## The same mistake in the server
+
+`RequestScheduler.giveWayIfStarved` had the same sleep of no length, for reads that find all their blocks cached. It now uses `ComputeTurns` too. That was found by reading, and no starvation was staged there.
+`RequestSchedulerTest.aReadThatGivesWayOnAStarvedServerLeavesAGapForOtherQueues` was seen to fail without it, but shows only the pause, since the simulation has no carriers.
+
+`MemoryMeter.pause` still sleeps side by side, for 20 µs after each millisecond of a long read. It runs on servers that are not starved too, where one turn at a time would cap all long reads at a few processors. It was neither staged nor changed.
 
 **Tests.** `ComputeTurnsTest`, and `HostileCallerTest`, which is unchanged.

@@ -1,6 +1,6 @@
 # A large write was passed by newer ones again and again
 
-Id: S21. Status: fixed.
+Id: S21. Status: fixed. [A queue](large-writes-had-no-queue.md) has since replaced `LargeRequestFairness` and its tests.
 
 Found by: a tester, who saw little get done with 160 writers of large values. The developer then measured their waits, with real processes.
 

@@ -1,6 +1,6 @@
 # One machine could take a whole port from the others
 
-Id: N42, N43, N37. Status: open in part.
+Id: N42, N43, N37. Status: N43 is open.
 
 Found by: reviews of earlier fixes, by reading.
 
@@ -16,11 +16,10 @@ Six attacks of `drill hostile --seed 26` that fill a port passed on heaps of 256
 
 **Cost.** Callers behind one address share one machine's part. A large server holds 150 MB of unread replies, and not 200.
 
+A caller that had its bulky requests refused on purpose kept others' out for a third of the time (N42). [A queue](large-writes-had-no-queue.md) has ended that.
+
 ## What is open
 
-- N42: a caller that has its bulky requests refused on purpose keeps others' out [for a third of the time](announcements-starved-large-writes.md). `LargeRequestFairnessTest` has the expected failure.
-  To pass over whoever has missed several turns would also pass over an honest caller on a full server, which is the one that the turns are for.
-  Nor would it stop a caller that takes each turn at its last moment, as an honest client does that has backed off. Only a queue in place of refusals would.
 - N43: a machine's own programs can crowd each other out. A certificate would tell some apart, but a connection must be counted before its handshake. `ConnectionLimitTest` has the expected failure.
 - A storm of bare TCP connections costs a node the accepting of them. Only a firewall can spare it that, so there is no test that a fix could pass.
 

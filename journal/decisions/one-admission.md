@@ -28,7 +28,7 @@ A recovery never queues, and leaves requests a quarter of their slots. Backups d
 
 ## What was not replaced
 
-The review counted five schemes. The one by table is gone, in all of its queues. `HeldBytes` and `LargeRequestFairness` guard the bytes of requests that have not arrived whole, on every kind of port, and without TLS no caller is known then. `WaitingCallers` judges a connection that does not read its replies, which is a fault of that link and not of the caller's other machines. The gateway's `CallMemory` is its own too, and goes by certificate and machine.
+The review counted five schemes. The one by table is gone, in all of its queues. `HeldBytes` and [the queue of bulky writes](../bugs/large-writes-had-no-queue.md) guard the bytes of requests that have not arrived whole, on every kind of port, and without TLS no caller is known then. `WaitingCallers` judges a connection that does not read its replies, which is a fault of that link and not of the caller's other machines. The gateway's `CallMemory` is its own too, and goes by certificate and machine.
 A second reading agreed: each guards memory that is held before or after a call's time at the door, so removing one would remove a guard, and not a duplicate.
 
 The chunks of a bulk load now pass the door too (`LoadTurn`). A reply no longer says that its server is short of processors, which only clients' guesses read.
