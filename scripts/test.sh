@@ -1,19 +1,24 @@
 # shellcheck shell=bash
 # Sourced by ./dev, with $root set and maven and lint defined. See journal/decisions/quicker-ci.md.
 #
-# Maven would test each module only after those that it depends on, and many tests wait on real
-# processes rather than compute. So everything is built once, and then lanes of eight processors
-# each take one suite after another from a queue. A smaller machine has one lane.
+# Everything is built once. Then come the suites that only compute, all together, since no clock
+# judges them. Last come those on real time: lanes of eight processors each take one after another
+# from a queue, with one test JVM to a lane. A smaller machine has one lane.
 
 readonly PROCESSORS_OF_A_LANE=8
+readonly GIB_OF_A_JVM=3
 readonly JARS=(jar:jar jar:test-jar)
 readonly LOGS=$root/target/test-logs
+readonly SKIPPED=77
 
+readonly COMPUTING=(simulated modules static)
 # Longest first, so that the lanes end together.
-readonly SUITES=(commands drills simulated other-drills files upgrade rest hbase static)
+readonly ON_REAL_TIME=(drills other-drills commands hbase stored upgrade files hdfs gateway rest release threads)
 
+readonly MODULES=(coordinator procedure shard server client)
 readonly STORE_DRILLS=io/refloat/cli/drill/StoreDrillsTest
 readonly NOT_FAST='!*Crash*Test,!*ModelTest,!AdmissionTest'
+readonly SIGNS_OF_REAL_TIME='Environment\.system\(\)|System\.nanoTime|Thread\.sleep|Awaitility|@Timeout|ProcessBuilder|Socket\b|GrpcNetwork'
 
 # Prints a pattern for the tests in these packages, or with ! before a name for those outside it.
 packages() {
@@ -22,11 +27,13 @@ packages() {
   (IFS=, && echo "${patterns[*]}")
 }
 
-# Starts the tests that match $2, spread over $1 JVMs. Threads would share one logger, on which
-# a simulation listens for errors.
-start_tests() {
-  start maven "${JARS[@]}" surefire:test -DforkCount="$1" -Dtest="$2" \
-    -DtempDir="surefire-$BASHPID-${#started[@]}"
+# Prints a pattern for those tests of the simulated packages that use a real clock, process or
+# socket. With ! it is for all others.
+real_ones() {
+  local name
+  for name in drill "${MODULES[@]}"; do
+    grep -rlE --include='*Test.java' "$SIGNS_OF_REAL_TIME" "$root"/*/*/src/test/java/io/refloat/"$name"
+  done | sed "s,.*/src/test/java/,${1:-},; s,\.java$,," | paste -sd,
 }
 
 start() {
@@ -34,50 +41,68 @@ start() {
   started+=($!)
 }
 
+# Fails if anything that was started has.
+await_started() {
+  local process status=0
+  for process in "${started[@]}"; do wait "$process" || status=$?; done
+  return $status
+}
+
+# Runs the tests that match $1, with Maven's options after that.
+run_tests() { maven "${JARS[@]}" surefire:test -Dtest="$1" -DtempDir="surefire-$BASHPID" "${@:2}"; }
+
+# Starts the tests that match $2 on $1 percent of the machine. They get JVMs of their own, since
+# threads would share one logger, on which a simulation listens for errors.
+start_computing() {
+  local room=$(($(memory_gib) / GIB_OF_A_JVM)) processors
+  processors=$(processor_count)
+  ((room < processors)) || room=$processors
+  start run_tests "$2,$(real_ones !)" -DforkCount=$(((room * $1 + 99) / 100)) \
+    -Dtest.processors=-XX:ActiveProcessorCount=$((processors < PROCESSORS_OF_A_LANE ? processors : PROCESSORS_OF_A_LANE))
+}
+
 start_modules() {
-  start_tests "$1" "$(packages coordinator procedure)$2"
-  start_tests "$1" "$(packages shard server client)$2"
+  start_computing 12 "$(packages coordinator procedure)$1"
+  start_computing 12 "$(packages shard)$1"
+  start_computing 6 "$(packages server client)$1"
 }
 
 try_release() {
-  build_client package && scripts/test-release.sh "$archive" \
+  scripts/test-release.sh "$archive" \
     "$root"/clients/client-shaded/target/client/refloat-client-shaded-*.jar \
     "$root"/clients/hbase/target/client/refloat-hbase-*.jar
 }
 
 run_suite() {
-  local started=() process status=0
+  local started=()
   case $1 in
-    drills) start_tests 1 $STORE_DRILLS ;;
-    other-drills) start_tests 1 "$(packages cli/drill),!$STORE_DRILLS" ;;
-    commands) start_tests 1 "$(packages cli '!cli/drill')" ;;
-    files)
-      start_tests 1 "$(packages fileservice)"
-      start_tests 1 "$(packages hdfs)"
-      ;;
-    simulated)
-      start_tests 3 "$(packages drill)"
-      start_modules 3 ''
-      ;;
-    fast) start_modules $((($(processor_count) + 3) / 4)) ",$NOT_FAST" ;;
-    rest) # takes whatever the others do not name, so a new test cannot be left out
-      start_tests 1 "$(packages gateway)"
-      start_tests 1 "**/*Test,$(packages '!'{cli,fileservice,hdfs,drill,coordinator,procedure,shard,server,client,gateway,hbase})"
-      ;;
-    hbase) start_tests 1 "$(packages hbase)" ;;
-    upgrade) start scripts/test-upgrade.sh "$archive" ;;
+    simulated) start_computing 50 "$(packages drill)" ;;
+    modules) start_modules '' ;;
+    fast) start_modules ",$NOT_FAST" ;;
     static)
       start lint
       start "$JAVA_HOME/bin/java" scripts/CheckLinks.java "$root"
       start "$JAVA_HOME/bin/java" scripts/CheckKnownIssues.java "$root"
-      start try_release
       ;;
+    drills) start run_tests $STORE_DRILLS ;;
+    other-drills) start run_tests "$(packages cli/drill),!$STORE_DRILLS" ;;
+    commands) start run_tests "$(packages cli '!cli/drill' '!cli/upgrade')" ;;
+    stored) start run_tests "$(packages cli/upgrade)" ;;
+    files) start run_tests "$(packages fileservice)" ;;
+    hdfs | gateway | hbase) start run_tests "$(packages "$1")" ;;
+    threads) start run_tests "$(real_ones)" ;;
+    rest) # takes whatever the others do not name, so a new test cannot be left out
+      start run_tests "**/*Test,$(packages '!'{cli,fileservice,hdfs,gateway,hbase,drill} "${MODULES[@]/#/!}")"
+      ;;
+    upgrade) start scripts/test-upgrade.sh "$archive" ;;
+    release) start try_release ;;
   esac
-  for process in "${started[@]}"; do wait "$process" || status=1; done
-  return $status
+  await_started
 }
 
 processor_count() { nproc 2>/dev/null || getconf _NPROCESSORS_ONLN; }
+
+memory_gib() { awk '/^MemTotal/ { print int($2 / 1048576) }' /proc/meminfo; }
 
 # The numbers of the processors that this process may use, one to a line.
 own_processors() {
@@ -87,34 +112,58 @@ own_processors() {
   done
 }
 
-# Runs, as lane $1 of $2, each suite that no other lane has taken.
+# Prints the ticks that a virtual machine's host has withheld, and those in which there was work.
+processor_ticks() { awk '/^cpu / { print $9, $2 + $3 + $4 + $7 + $8 + $9 }' /proc/stat; }
+
+# Runs a suite into its log, unless another lane has taken it, and notes its failures.
+report_suite() {
+  local suite=$1 log=$LOGS/$1.log began=$SECONDS status=0 verdict stolen busy stolen_now busy_now host
+  (set -o noclobber && : >"$log") 2>/dev/null || return 0
+  read -r stolen busy < <(processor_ticks)
+  run_suite "$suite" >>"$log" 2>&1 || status=$?
+  read -r stolen_now busy_now < <(processor_ticks)
+  host="the host withheld $((100 * (stolen_now - stolen) / (busy_now - busy + 1)))% of the processor time"
+  case $status in
+    0) verdict=passed ;;
+    "$SKIPPED") verdict="was SKIPPED ($(tail -n 1 "$log"))" ;;
+    *)
+      verdict=FAILED
+      grep -v '^\[INFO\]' "$log" || true
+      awk -v suite="$suite" -v host="$host" -f scripts/list-failures.awk "$log" >>"$LOGS/failures"
+      ;;
+  esac
+  echo "dev: the suite '$suite' $verdict in $((SECONDS - began)) s; $host"
+}
+
+# Takes this lane's number, and how many there are.
 run_lane() {
-  local lane=$1 lanes=$2 suite verdict status=0
+  local lane=$1 lanes=$2 suite
   if ((lanes > 1)); then
     local each=$(($(processor_count) / lanes))
     taskset -pc "$(own_processors | sed -n "$((lane * each + 1)),+$((each - 1))p" | paste -sd,)" \
       $BASHPID >/dev/null
   fi
-  for suite in "${SUITES[@]}"; do
-    (set -o noclobber && : >"$LOGS/$suite.log") 2>/dev/null || continue
-    SECONDS=0 verdict=passed
-    run_suite "$suite" >>"$LOGS/$suite.log" 2>&1 || verdict=FAILED status=1
-    [[ $verdict == passed ]] || grep -v '^\[INFO\]' "$LOGS/$suite.log" || true
-    echo "dev: the suite '$suite' $verdict in $SECONDS s"
-  done
-  return $status
+  for suite in "${ON_REAL_TIME[@]}"; do report_suite "$suite"; done
 }
 
-run_lanes() {
-  local lanes=$(($(processor_count) / PROCESSORS_OF_A_LANE)) lane started=() status=0
+run_all() {
+  local lanes=$(($(processor_count) / PROCESSORS_OF_A_LANE)) lane suite started=()
   if ((lanes < 2)) || ! command -v taskset >/dev/null; then lanes=1; fi
   rm -rf "$LOGS" && mkdir -p "$LOGS"
-  echo "dev: testing in $lanes lanes; follow them in ${LOGS#"$root"/}"
+  echo "dev: built in $SECONDS s; follow the suites in ${LOGS#"$root"/}"
+  for suite in "${COMPUTING[@]}"; do start report_suite "$suite"; done
+  start build_for ''
+  await_started
+  started=()
   for ((lane = 0; lane < lanes; lane++)); do start run_lane $lane $lanes; done
-  for lane in "${started[@]}"; do wait "$lane" || status=1; done
+  await_started
   echo "dev: the slowest classes, in seconds:"
   sed -n 's/.*Time elapsed: \([0-9]*\).* -- in io.refloat./\1 /p' "$LOGS"/*.log | sort -rn | sed -n 1,20p
-  return $status
+  if [[ -e $LOGS/failures ]]; then
+    cat "$LOGS/failures"
+    return 1
+  fi
+  echo "dev: no suite failed, in $SECONDS s"
 }
 
 # A registry that fails once says nothing about our code.
@@ -122,17 +171,22 @@ download() { "$1" || { sleep 10 && "$1"; } || { sleep 60 && "$1"; }; }
 
 # The other programs that a suite runs, or with no name that all do.
 install_for() {
-  if [[ ${1:-rest} =~ rest|static ]]; then
-    download scripts/install-bigtable-clients && download scripts/install-s3-server || return
-  fi
-  if [[ ${1:-hbase} =~ hbase|static ]]; then download scripts/install-hbase; fi
+  if [[ ${1:-gateway} =~ gateway|release ]]; then download scripts/install-bigtable-clients || return; fi
+  if [[ ${1:-rest} =~ rest|release ]]; then download scripts/install-s3-server || return; fi
+  if [[ ${1:-hbase} =~ hbase|release ]]; then download scripts/install-hbase; fi
+}
+
+# Likewise the builds that it tries. They have folders of their own, so tests may run beside them.
+build_for() {
+  if [[ ${1:-release} == release ]]; then build_client package || return; fi
+  if [[ ${1:-upgrade} == upgrade ]]; then scripts/test-upgrade.sh --build || (($? == SKIPPED)); fi
 }
 
 # With a name, only that suite.
 test_everything() {
   local suite=${1:-} archive installing
-  if [[ " ${SUITES[*]} fast  " != *" $suite "* ]]; then
-    echo "dev: there is no suite '$suite'; there are fast ${SUITES[*]}" >&2
+  if [[ " ${COMPUTING[*]} ${ON_REAL_TIME[*]} fast  " != *" $suite "* ]]; then
+    echo "dev: there is no suite '$suite'; there are fast ${COMPUTING[*]} ${ON_REAL_TIME[*]}" >&2
     exit 2
   fi
   check_planted
@@ -141,6 +195,6 @@ test_everything() {
   installing=$!
   maven --quiet --threads 8 test-compile "${JARS[@]}" # so that the suites find them made, and write none
   wait $installing
-  if [[ ${suite:-static} =~ static|upgrade ]]; then archive=$(./dev release); fi
-  if [[ $suite ]]; then run_suite "$suite"; else run_lanes; fi
+  if [[ ${suite:-release} =~ release|upgrade ]]; then archive=$(./dev release); fi
+  if [[ $suite ]]; then build_for "$suite" && run_suite "$suite"; else run_all; fi
 }

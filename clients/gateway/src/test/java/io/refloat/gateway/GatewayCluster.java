@@ -49,8 +49,9 @@ final class GatewayCluster implements AutoCloseable {
   }
 
   GatewayCluster(ClusterShape shape, Tuning tuning) throws Exception {
-    local =
-        own(new ThrowawayCluster(Path.of("target", "clusters"), shape.withGateways(2))).cluster();
+    var throwaway = own(new ThrowawayCluster(Path.of("target", "clusters"), shape.withGateways(2)));
+    throwaway.keepLogs();
+    local = throwaway.cluster();
     local.tune(tuning);
     local.up(_ -> {});
     direct = own(RefloatClient.connect(local.layout().coordinators(), DrillClients.OPTIONS));

@@ -40,6 +40,7 @@ public final class HBaseApiCluster implements AutoCloseable {
 
   HBaseApiCluster(ClusterShape shape) throws Exception {
     nodes = new ThrowawayCluster(Path.of("target", "clusters"), shape);
+    nodes.keepLogs();
     nodes.cluster().up(progress -> {});
     connection = ConnectionFactory.createConnection(settings(), USER);
     async = ConnectionFactory.createAsyncConnection(settings(), USER).get();

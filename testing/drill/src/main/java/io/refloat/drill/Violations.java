@@ -25,7 +25,11 @@ public final class Violations {
     if (count < MOST_KEPT) {
       log.error("Failure of {}", what, failure);
     }
-    add(what + ": " + (failure.getMessage() == null ? failure : failure.getMessage()));
+    String kind = failure.getClass().getSimpleName();
+    add(
+        what
+            + ": "
+            + (failure.getMessage() == null ? kind : failure.getMessage() + " (" + kind + ")"));
   }
 
   public synchronized boolean isEmpty() {

@@ -18,7 +18,7 @@ import java.util.concurrent.ThreadLocalRandom;
  * is down, may be counting on it, and its other nodes would then talk to a stranger. So a port is
  * also claimed, by a link to the cluster's folder, for as long as that folder exists.
  */
-record Ports(Path claims, int first, int end) {
+public record Ports(Path claims, int first, int end) {
   private static final int FIRST = 10_000;
   private static final int FEWEST = 5_000;
   private static final int USUAL_FIRST_OUTGOING = 32_768;
@@ -29,7 +29,7 @@ record Ports(Path claims, int first, int end) {
    * Below the ports that the system gives to outgoing connections, or one of those could take the
    * port of a node that is down.
    */
-  static Ports ofThisMachine() {
+  public static Ports ofThisMachine() {
     String folder = "refloat-ports-" + System.getProperty("user.name");
     return new Ports(Path.of(System.getProperty("java.io.tmpdir"), folder), FIRST, firstOutgoing());
   }
@@ -55,8 +55,8 @@ record Ports(Path claims, int first, int end) {
     }
   }
 
-  /** A free port, now claimed for the cluster in {@code owner}. */
-  int claim(Path owner) {
+  /** A free port, now claimed for as long as the folder {@code owner} exists. */
+  public int claim(Path owner) {
     try {
       Files.createDirectories(claims);
       for (int tries = 0; tries < MOST_TRIES; tries++) {

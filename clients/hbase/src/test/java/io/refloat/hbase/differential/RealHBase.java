@@ -4,11 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.refloat.hbase.HBaseApiCluster;
+import io.refloat.localcluster.Ports;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -113,7 +112,7 @@ final class RealHBase implements AutoCloseable {
     site.setInt("hbase.procedure.remote.dispatcher.delay.msec", 10);
     site.set("hbase.zookeeper.quorum", "127.0.0.1");
     site.set("hbase.zookeeper.property.clientPortAddress", "127.0.0.1");
-    site.setInt("hbase.zookeeper.property.clientPort", freePort());
+    site.setInt("hbase.zookeeper.property.clientPort", Ports.ofThisMachine().claim(folder));
     site.set("hbase.master.hostname", "localhost");
     site.set("hbase.unsafe.regionserver.hostname", "localhost");
     for (String role : List.of("master", "regionserver")) {
@@ -122,12 +121,6 @@ final class RealHBase implements AutoCloseable {
       site.setInt("hbase." + role + ".info.port", -1);
     }
     return site;
-  }
-
-  private static int freePort() throws IOException {
-    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return socket.getLocalPort();
-    }
   }
 
   /** The tests' classes are there for {@link EveryOtherCell} and {@link StandingClock}. */

@@ -97,7 +97,7 @@ public record ChaosDrill(
     if (cluster.layout().racks().size() < 3) {
       throw new IllegalArgumentException("with under three racks, one rack holds too many copies");
     }
-    try (var hardware = startOnShim(run, cluster, withBalancer(tuningFor(run.seed())));
+    try (var hardware = Hardware.start(run, cluster, withBalancer(tuningFor(run.seed())));
         var detour = GatewayDetour.ownGateways(gateways, cluster.layout().coordinators());
         var stage = new Stage(run, cluster, loadFor(run.seed()), detour::of);
         var client = RefloatClient.connect(stage.coordinators(), DrillClients.OPTIONS);
@@ -114,16 +114,6 @@ public record ChaosDrill(
                 racks, SHAPE.servers(), racks, ZONES, ClusterShape.safeCatalogMembers(ZONES))
             .inZones(ZONES)
         : new ClusterShape(racks, SHAPE.servers(), racks, SHAPE.coordinators());
-  }
-
-  static Hardware startOnShim(DrillRun run, LocalCluster cluster, Tuning tuning)
-      throws IOException, InterruptedException {
-    // Nodes that are running already have not loaded the shim.
-    cluster.down();
-    var hardware = new Hardware(cluster);
-    cluster.tune(tuning.withEnvironment(hardware.environment()));
-    cluster.up(run::progress);
-    return hardware;
   }
 
   static LoadPlan loadFor(long seed) {

@@ -115,7 +115,7 @@ public record PowerLossDrill(
   @Override
   public Findings run(DrillRun run) throws IOException, InterruptedException {
     LocalCluster cluster = run.prepareCluster(shape);
-    try (var hardware = ChaosDrill.startOnShim(run, cluster, tuning);
+    try (var hardware = Hardware.start(run, cluster, tuning);
         var stage = new Stage(run, cluster, load.apply(run.seed()))) {
       DataAtRest.build(run, stage, stage.liveServers(), plan.dataMb(), load.apply(run.seed()));
       stage.load().startTraffic();

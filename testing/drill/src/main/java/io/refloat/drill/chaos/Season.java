@@ -89,6 +89,8 @@ final class Season {
 
   /** Stops early at a violation, so that the logs end near its cause. */
   Drill.Findings last(Duration length) throws IOException, InterruptedException {
+    // The last power cut needs a record of the disks' writes, even if no storm comes.
+    hardware.writeBack();
     startLoad();
     try (extras) {
       extras.start();
@@ -115,7 +117,7 @@ final class Season {
         UsageProbe.fault(Environment.system(), client, stage.table())
             .ifPresent(run.violations()::add);
       }
-    } catch (IllegalStateException | CompletionException e) {
+    } catch (IOException | RuntimeException e) {
       // The record may show more.
       run.violations().add("the cluster did not become whole", e);
     }

@@ -13,6 +13,7 @@ import java.util.function.Consumer;
  */
 final class Timekeeper {
   private static final int FIRST_READINGS = 200;
+  private static final int MOST_FIRST_READINGS = 3_000;
   private static final Duration EVERY = Duration.ofMillis(50);
   private static final Duration GOOD_ENOUGH = Duration.ofMillis(2);
   private static final int MOST_IN_A_ROW = 10;
@@ -56,12 +57,24 @@ final class Timekeeper {
     for (int member = 0; member < lastHeard.length(); member++) {
       lastHeard.set(member, ownNanos());
     }
-    for (int readings = 0; roster.member() > 0 && readings < FIRST_READINGS; ) {
-      readings += read() ? 1 : 0;
-      requireHeard(0);
+    if (roster.member() > 0) {
+      setClock();
     }
     fit.forgetErrors();
     environment.startDedicated("timekeeper", () -> keepOn(onSilence));
+  }
+
+  /** On a busy machine, every one of the first trips of a new process may be slow. */
+  private void setClock() throws InterruptedException {
+    for (int readings = 0;
+        readings < FIRST_READINGS || (readings < MOST_FIRST_READINGS && !isGood()); ) {
+      readings += read() ? 1 : 0;
+      requireHeard(0);
+    }
+  }
+
+  private boolean isGood() {
+    return fit.error(ownNanos()).compareTo(GOOD_ENOUGH) <= 0;
   }
 
   void stop() {
@@ -89,7 +102,7 @@ final class Timekeeper {
   /** On a busy machine a trip is quickest just after another, while its threads are awake. */
   private void readUntilGood() throws InterruptedException {
     for (int trip = 0; trip < MOST_IN_A_ROW; trip++) {
-      if (!read() || fit.error(ownNanos()).compareTo(GOOD_ENOUGH) <= 0) {
+      if (!read() || isGood()) {
         return;
       }
     }

@@ -7,12 +7,10 @@ import io.refloat.cli.Invocation;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 class NeighboursTest {
-  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
-  Path scratch;
+  @TempDir Path scratch;
 
   @Test
   void aBackfillInAnotherTableIsCheckedWithTheLiveLoad() throws IOException {

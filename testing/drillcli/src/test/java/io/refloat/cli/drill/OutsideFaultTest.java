@@ -12,12 +12,12 @@ import io.refloat.drill.stage.Shape;
 import io.refloat.localcluster.ClusterShape;
 import io.refloat.localcluster.LocalCluster;
 import io.refloat.localcluster.Node;
+import io.refloat.localcluster.Ports;
 import io.refloat.localcluster.Role;
 import io.refloat.localcluster.ThrowawayCluster;
 import io.refloat.localcluster.Tuning;
 import io.refloat.protocol.Address;
 import java.io.IOException;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -25,15 +25,13 @@ import java.util.List;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Two members in processes of their own know a cluster by address. This test plays the outside. */
 class OutsideFaultTest {
   private static final String RACK = "rack-4";
 
-  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
-  Path scratch;
+  @TempDir Path scratch;
 
   private final List<Process> members = new ArrayList<>();
 
@@ -45,6 +43,7 @@ class OutsideFaultTest {
   @Test
   void membersMeasureTheLossOfARackTogetherAndCheckEveryWrite() throws Exception {
     try (var throwaway = new ThrowawayCluster(scratch, Shape.TINY.cluster())) {
+      throwaway.keepLogs();
       LocalCluster cluster = throwaway.cluster();
       cluster.tune(
           Tuning.DEFAULTS.withArguments(it -> it.role() == Role.SERVER, "--flush-shard-mb=64"));
@@ -100,20 +99,15 @@ class OutsideFaultTest {
                 .formatted(
                     joined(cluster.layout().coordinators()),
                     joined(cluster.layout().catalog()),
-                    joined(freeAddresses()),
+                    joined(List.of(freeAddress(), freeAddress())),
                     scratch);
     for (int member = 0; member < 2; member++) {
       members.add(ChildJvm.start(logOf(member), Main.class, (command + member).split(" ")));
     }
   }
 
-  private static List<Address> freeAddresses() throws IOException {
-    try (var one = new ServerSocket(0);
-        var other = new ServerSocket(0)) {
-      return List.of(
-          new Address("127.0.0.1", one.getLocalPort()),
-          new Address("127.0.0.1", other.getLocalPort()));
-    }
+  private Address freeAddress() {
+    return new Address("127.0.0.1", Ports.ofThisMachine().claim(scratch));
   }
 
   private static String joined(List<Address> addresses) {

@@ -8,15 +8,13 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** The options of the rack-loss drill, several to a run, on real processes. */
 class RackLossOptionsTest {
-  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
-  Path scratch;
+  @TempDir Path scratch;
 
   @Test
   void aRackWithBothLeadersIsCutOffFromManyClientsWhileCellsExpire() throws IOException {

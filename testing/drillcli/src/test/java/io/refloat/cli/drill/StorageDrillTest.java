@@ -10,13 +10,11 @@ import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** With a real process for each node. */
 class StorageDrillTest {
-  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
-  Path scratch;
+  @TempDir Path scratch;
 
   /** Hazards 1, 15, 16, 17 and 33, as far as a new seed each time comes across them. */
   @Test

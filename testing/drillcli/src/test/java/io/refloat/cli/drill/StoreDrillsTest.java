@@ -8,13 +8,11 @@ import io.refloat.cli.Invocation;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The brief's three failures in small form, on real processes and a new seed each time. */
 class StoreDrillsTest {
-  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
-  Path scratch;
+  @TempDir Path scratch;
 
   @Test
   void aSilentRackComesBackThoughTheCoordinatorIsKilledInMidRecovery() throws IOException {

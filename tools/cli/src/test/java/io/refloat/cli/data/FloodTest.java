@@ -69,6 +69,7 @@ class FloodTest {
   @BeforeAll
   static void startASmallServer() throws Exception {
     throwaway = new ThrowawayCluster(scratch, new ClusterShape(3, 1, 3, 1));
+    throwaway.keepLogs();
     LocalCluster cluster = throwaway.cluster();
     cluster.tune(
         Tuning.DEFAULTS.withJvmOptions(

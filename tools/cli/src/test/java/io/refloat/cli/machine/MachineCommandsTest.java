@@ -183,8 +183,7 @@ class MachineCommandsTest {
     Path format = folder.resolve(STORE + "/nodes/" + STORE + "-file-node-2/data/format");
     Files.deleteIfExists(format);
     assertThat(new ProcessBuilder("mkfifo", format.toString()).start().waitFor()).isZero();
-    ProcessHandle.of(status(STORE).get(0).get("pid").asLong()).orElseThrow().destroyForcibly();
-    await().untilAsserted(() -> assertThat(status(STORE).get(0).get("pid").isNull()).isTrue());
+    killFirstNode();
 
     String[] again = ("machine up" + dirOf(STORE)).split(" ", -1);
     Process starter = ChildJvm.start(folder.resolve("starter.log"), Main.class, again);
@@ -290,11 +289,17 @@ class MachineCommandsTest {
     assertThat(refloat("machine up --servers 2" + dirOf(STORE)).err()).contains("give --host");
   }
 
+  private ProcessHandle killFirstNode() throws IOException {
+    ProcessHandle victim = ProcessHandle.of(status(STORE).get(0).get("pid").asLong()).orElseThrow();
+    victim.destroyForcibly();
+    victim.onExit().join();
+    assertThat(status(STORE).get(0).get("pid").isNull()).isTrue();
+    return victim;
+  }
+
   private void assertThatUpMendsOnlyWhatIsDead() throws IOException {
     JsonNode before = status(STORE);
-    ProcessHandle victim = ProcessHandle.of(before.get(0).get("pid").asLong()).orElseThrow();
-    victim.destroyForcibly();
-    await().untilAsserted(() -> assertThat(status(STORE).get(0).get("pid").isNull()).isTrue());
+    ProcessHandle victim = killFirstNode();
 
     JsonNode after = succeed("machine up --json" + dirOf(STORE)).json();
 

@@ -4,37 +4,32 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import io.refloat.protocol.Address;
-import io.refloat.protocol.GrpcNetwork;
-import io.refloat.protocol.Routes;
-import io.refloat.protocol.admin.AdminGrpc;
-import io.refloat.protocol.admin.LocateReply;
-import io.refloat.protocol.admin.LocateRequest;
 import java.io.BufferedReader;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStreamReader;
-import java.io.PrintStream;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** A JVM under the shim. It does what each line of its input says, and answers with a line. */
 final class Puppet {
-  private final GrpcNetwork network = new GrpcNetwork();
+  private final Map<Integer, Socket> links = new HashMap<>();
   private final AtomicInteger callsHeard = new AtomicInteger();
 
   public static void main(String[] arguments) throws IOException {
-    PrintStream answers = System.out;
-    System.setOut(System.err); // for whatever is logged
     var puppet = new Puppet();
     var orders = new BufferedReader(new InputStreamReader(System.in, UTF_8));
     for (String order = orders.readLine(); order != null; order = orders.readLine()) {
-      answers.println(puppet.answer(order.split(" ", -1)));
+      System.out.println(puppet.answer(order.split(" ", -1)));
     }
     System.exit(0);
   }
@@ -70,28 +65,54 @@ final class Puppet {
 
   private static String connect(int port) throws IOException {
     try (var socket = new Socket()) {
-      socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), 50);
+      socket.connect(addressOf(port), 50);
       return "connected";
     }
   }
 
-  private int listen() {
-    var routes =
-        new Routes()
-            .add(
-                AdminGrpc.getLocateMethod(),
-                _ -> {
-                  callsHeard.incrementAndGet();
-                  return CompletableFuture.completedFuture(LocateReply.getDefaultInstance());
-                });
-    return network.listen(new Address("127.0.0.1", 0), routes).address().port();
+  private int listen() throws IOException {
+    var door = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+    Thread.ofPlatform().start(() -> acceptAll(door));
+    return door.getLocalPort();
   }
 
-  private String call(int port, Duration timeout) {
-    var request = LocateRequest.getDefaultInstance();
-    network
-        .call(new Address("127.0.0.1", port), AdminGrpc.getLocateMethod(), request, timeout)
-        .join();
+  private void acceptAll(ServerSocket door) {
+    try (door) {
+      while (true) {
+        Socket caller = door.accept();
+        Thread.ofPlatform().start(() -> echo(caller));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void echo(Socket caller) {
+    try (caller) {
+      for (int call; (call = caller.getInputStream().read()) >= 0; ) {
+        callsHeard.incrementAndGet();
+        caller.getOutputStream().write(call);
+      }
+    } catch (IOException _) {
+      // The fault under test has ended the connection.
+    }
+  }
+
+  /** Uses the connection of the last call to that port, unless that call failed. */
+  private String call(int port, Duration timeout) throws IOException {
+    Socket link = links.remove(port);
+    if (link == null) {
+      link = new Socket();
+      link.connect(addressOf(port), (int) timeout.toMillis());
+    }
+    link.setSoTimeout((int) timeout.toMillis());
+    link.getOutputStream().write(1);
+    new DataInputStream(link.getInputStream()).readByte();
+    links.put(port, link);
     return "answered";
+  }
+
+  private static InetSocketAddress addressOf(int port) {
+    return new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
   }
 }

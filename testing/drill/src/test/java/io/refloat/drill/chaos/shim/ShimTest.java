@@ -145,8 +145,8 @@ class ShimTest {
 
     callee.loses(Map.of(connected.port, 100, newcomer.port, 100));
 
-    assertThat(connected.ask(call + BRIEFLY)).contains("DEADLINE_EXCEEDED");
-    assertThat(newcomer.ask(call + BRIEFLY)).contains("DEADLINE_EXCEEDED");
+    assertThat(connected.ask(call + BRIEFLY)).contains("Read timed out");
+    assertThat(newcomer.ask(call + BRIEFLY)).contains("Connect timed out");
     assertThat(callee.ask("heard")).isEqualTo("1");
     callee.loses(Map.of(connected.port, 100));
     assertThat(newcomer.ask(call + PATIENTLY)).isEqualTo("answered");
@@ -161,7 +161,7 @@ class ShimTest {
 
     caller.loses(Map.of(port, 100));
 
-    assertThat(caller.ask("call " + port + " PT2S")).contains("DEADLINE_EXCEEDED");
+    assertThat(caller.ask("call " + port + " PT2S")).contains("Read timed out");
     Stage.await("the call has arrived", () -> callee.ask("heard").equals("2"));
   }
 
@@ -175,7 +175,7 @@ class ShimTest {
 
     caller.controls.rejectCallsTo(Set.of(port));
 
-    Stage.await("its connection has ended", () -> caller.ask(call).contains("UNAVAILABLE"));
+    Stage.await("its connection has ended", () -> caller.ask(call).contains("SocketException"));
     assertThat(caller.ask("connect " + port)).contains("refused");
     caller.controls.rejectCallsTo(Set.of());
     Stage.await("it is let through again", () -> caller.ask(call).equals("answered"));
