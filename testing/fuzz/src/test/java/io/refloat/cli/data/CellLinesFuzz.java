@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.refloat.cli.frame.Escapes;
+import io.refloat.client.Family;
 import io.refloat.fuzz.FuzzTarget;
 import io.refloat.protocol.table.Granularity;
 import io.refloat.protocol.text.TextLines;
@@ -12,18 +13,18 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 
 /**
  * The input as what {@code refloat import} reads, and as a value that {@code scan} prints for it.
  */
 public final class CellLinesFuzz implements FuzzTarget {
+  private static final TableTime TIME =
+      new TableTime(Granularity.MICROS, List.of(Family.named("f")));
+
   @Override
   public void decode(byte[] input) throws IOException {
     try {
-      var lines =
-          new CellLines(
-              new ByteArrayInputStream(input), Set.of("f"), new TableTime(Granularity.MICROS));
+      var lines = new CellLines(new ByteArrayInputStream(input), TIME);
       for (CellLines.Line line = lines.next(); line != null; line = lines.next()) {
         assertThat(line.row()).isNotEmpty();
       }
@@ -32,10 +33,7 @@ public final class CellLinesFuzz implements FuzzTarget {
     }
     ByteString value = ByteString.copyFrom(input);
     byte[] printed = ("r\tf:\t" + Escapes.escape(value) + "\n").getBytes(UTF_8);
-    CellLines.Line read =
-        new CellLines(
-                new ByteArrayInputStream(printed), Set.of("f"), new TableTime(Granularity.MICROS))
-            .next();
+    CellLines.Line read = new CellLines(new ByteArrayInputStream(printed), TIME).next();
     assertThat(Objects.requireNonNull(read).value().toByteArray()).isEqualTo(input);
   }
 

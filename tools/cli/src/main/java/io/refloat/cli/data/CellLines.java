@@ -1,18 +1,23 @@
 package io.refloat.cli.data;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.google.protobuf.ByteString;
 import io.refloat.cli.frame.Escapes;
 import io.refloat.client.BulkLoad;
 import io.refloat.client.Cell;
+import io.refloat.client.Family;
 import io.refloat.client.RefloatException;
 import io.refloat.client.RowChange;
 import io.refloat.protocol.Limits;
 import io.refloat.protocol.text.TextLines;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.Optional;
+import java.time.Instant;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +39,7 @@ final class CellLines {
   private final ExportCheck exports = new ExportCheck();
   private final Set<String> families;
   private final TableTime time;
+  private final AgeCheck ages;
 
   /** Its timestamp is in the unit that {@link TableTime} gives requests. */
   record Line(
@@ -65,9 +71,10 @@ final class CellLines {
     }
   }
 
-  CellLines(InputStream in, Set<String> families, TableTime time) {
+  CellLines(InputStream in, TableTime time) {
     this.lines = new TextLines(in, MAX_LINE_BYTES);
-    this.families = families;
+    families = time.families().stream().map(Family::name).collect(toSet());
+    ages = new AgeCheck(time, Instant.now());
     this.time = time;
   }
 
@@ -101,9 +108,9 @@ final class CellLines {
     return null;
   }
 
-  /** As {@link ExportCheck#remark}, once all has been read. */
-  Optional<String> remark() {
-    return exports.remark();
+  /** What the user should know, once all has been read. */
+  List<String> remarks() {
+    return Stream.concat(exports.remark().stream(), ages.remark().stream()).toList();
   }
 
   private Line parse(String text) {
@@ -123,7 +130,7 @@ final class CellLines {
     if (!families.contains(family)) {
       throw new IllegalArgumentException("the table has no family '%.200s'".formatted(family));
     }
-    boolean picked = timed && fields[3].endsWith(PICKED);
+    boolean picked = timed && fields[3].endsWith(PICKED) && !fields[3].endsWith("ms");
     var line =
         new Line(
             Escapes.keyInFile(fields[0]),
@@ -133,14 +140,11 @@ final class CellLines {
             timed ? OptionalLong.of(timestampOf(fields[3], picked)) : OptionalLong.empty(),
             picked);
     RowChange.checkCell(line.row(), line.qualifier(), line.value());
+    line.timestamp().ifPresent(timestamp -> ages.add(family, timestamp));
     return line;
   }
 
   private long timestampOf(String field, boolean picked) {
-    try {
-      return time.parseMicros(field.substring(1, field.length() - (picked ? PICKED.length() : 0)));
-    } catch (NumberFormatException e) {
-      throw new IllegalArgumentException("a timestamp must be @ and a number of microseconds", e);
-    }
+    return time.parse(field.substring(1, field.length() - (picked ? PICKED.length() : 0)));
   }
 }

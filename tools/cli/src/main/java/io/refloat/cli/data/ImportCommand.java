@@ -3,14 +3,12 @@ package io.refloat.cli.data;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
-import static java.util.stream.Collectors.toSet;
 
 import com.google.protobuf.ByteString;
 import io.refloat.cli.frame.ClientCommand;
 import io.refloat.cli.frame.CommandFailure;
 import io.refloat.cli.frame.Verdict;
 import io.refloat.client.BulkLoad;
-import io.refloat.client.Family;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.RefloatException;
 import io.refloat.client.RowChange;
@@ -26,7 +24,6 @@ import java.nio.file.Files;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import picocli.CommandLine.Command;
@@ -38,8 +35,8 @@ import picocli.CommandLine.Parameters;
     name = "import",
     description = {
       "Write the cells on standard input: row, F:Q and value, with tabs between them.",
-      "A fourth field, @MICROS, gives the version's timestamp, as 'scan --tsv --versions N' prints it.",
-      "An s after it says that a server picked it, so that a gateway's put at its millisecond replaces it.",
+      "A fourth field, @TIME, gives the version's timestamp: " + TableTime.SYNTAX + ".",
+      "An s after microseconds says that a server picked it, so that a gateway's put at its millisecond replaces it.",
       "An export is checked against its first and last lines, and an empty input is refused.",
       "The input is UTF-8. Inside a field, write \\\\, \\t, \\n, \\r and \\xNN. Every line ends with a newline. The input"
           + " is first copied to a temporary file and checked, so a bad line changes nothing. Of two lines for one version the later"
@@ -74,7 +71,7 @@ public final class ImportCommand extends ClientCommand {
 
   private long loadFiles(RefloatClient client, TableInfo target) throws IOException {
     try (BulkLoad load = client.beginBulkLoad(table)) {
-      if (new TableTime(target.granularity()).inMillis()) {
+      if (TableTime.of(target).inMillis()) {
         load.inMillis();
       }
       long cells = read(linesOf(System.in, target), "sorting", line -> line.addTo(load));
@@ -118,8 +115,7 @@ public final class ImportCommand extends ClientCommand {
   }
 
   private static CellLines linesOf(InputStream in, TableInfo target) {
-    Set<String> families = target.families().stream().map(Family::name).collect(toSet());
-    return new CellLines(in, families, new TableTime(target.granularity()));
+    return new CellLines(in, TableTime.of(target));
   }
 
   private long read(CellLines lines, String doing, Consumer<CellLines.Line> action)
@@ -136,7 +132,7 @@ public final class ImportCommand extends ClientCommand {
       throw new CommandFailure(
           badLine.getMessage() + "; nothing was imported", badLine, Verdict.INVALID);
     }
-    lines.remark().ifPresent(output()::note);
+    lines.remarks().forEach(output()::note);
     return cells;
   }
 

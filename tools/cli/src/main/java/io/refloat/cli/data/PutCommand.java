@@ -5,6 +5,7 @@ import static com.google.protobuf.ByteString.copyFromUtf8;
 import com.google.protobuf.ByteString;
 import io.refloat.client.RowChange;
 import io.refloat.client.Table;
+import java.time.Instant;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -50,7 +51,11 @@ public final class PutCommand extends RowCommand {
       change.put(name.family(), qualifier, copyFromUtf8(value));
     } else {
       TableTime ofTable = time.get();
-      ofTable.applyTo(change).put(name.family(), qualifier, ofTable.parse(at), copyFromUtf8(value));
+      long timestamp = ofTable.parse(at);
+      var ages = new AgeCheck(ofTable, Instant.now());
+      ages.add(name.family(), timestamp);
+      ages.remark().ifPresent(output()::note);
+      ofTable.applyTo(change).put(name.family(), qualifier, timestamp, copyFromUtf8(value));
     }
     if (expected != null) {
       change.onlyIf(name.family(), qualifier, copyFromUtf8(expected));

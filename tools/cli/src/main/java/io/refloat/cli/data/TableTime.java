@@ -2,13 +2,16 @@ package io.refloat.cli.data;
 
 import io.refloat.client.Cell;
 import io.refloat.client.Cells;
+import io.refloat.client.Family;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.RowChange;
+import io.refloat.client.TableInfo;
 import io.refloat.protocol.table.Granularity;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -16,14 +19,18 @@ import java.util.regex.Pattern;
  * A table's timestamps as commands read and print them, which is always in microseconds. Those of a
  * table of any milliseconds may then be too large for a long, so requests to it count milliseconds.
  */
-record TableTime(Granularity granularity) {
+record TableTime(Granularity granularity, List<Family> families) {
   static final String SYNTAX =
       "microseconds, milliseconds as in 1700000000000ms, or a time as 'get' prints it";
 
   private static final Pattern NUMBER = Pattern.compile("([0-9]{1,30})(ms)?");
 
   static TableTime of(RefloatClient client, String table) {
-    return new TableTime(client.admin().table(table).granularity());
+    return of(client.admin().table(table));
+  }
+
+  static TableTime of(TableInfo table) {
+    return new TableTime(table.granularity(), table.families());
   }
 
   boolean inMillis() {
@@ -62,7 +69,7 @@ record TableTime(Granularity granularity) {
   }
 
   /** Throws a {@link NumberFormatException} if it is no number that the table can hold. */
-  long parseMicros(String digits) {
+  private long parseMicros(String digits) {
     if (!inMillis() || !digits.endsWith("000") || digits.length() == 3) {
       long micros = RowChange.checkedTimestamp(Long.parseLong(digits), granularity);
       return inMillis() ? micros / 1_000 : micros;
@@ -76,6 +83,10 @@ record TableTime(Granularity granularity) {
   }
 
   Instant instantOf(Cell cell) {
-    return Instant.EPOCH.plus(cell.timestamp(), inMillis() ? ChronoUnit.MILLIS : ChronoUnit.MICROS);
+    return instantOf(cell.timestamp());
+  }
+
+  Instant instantOf(long timestamp) {
+    return Instant.EPOCH.plus(timestamp, inMillis() ? ChronoUnit.MILLIS : ChronoUnit.MICROS);
   }
 }

@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.refloat.cli.Invocation;
 import io.refloat.cli.TestClients;
 import io.refloat.client.Cell;
 import io.refloat.client.RefloatClient;
@@ -18,6 +19,8 @@ import io.refloat.localcluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -35,6 +38,26 @@ interface ImportCases extends StoreCases {
     }
     assertThat(succeed("scan coarse --tsv").out()).isEmpty();
     assertThat(importInto("coarse", "a\tm:q\tv\t@1000\nb\tm:q\tv\n").exitCode()).isZero();
+  }
+
+  @Test
+  default void aTimeInAnotherUnitIsNotImportedOnlyToExpire() {
+    succeed("table create recent --family m,age=30d --any-millis");
+    Instant now = Instant.now().truncatedTo(ChronoUnit.SECONDS);
+
+    for (String misread : List.of(now.toEpochMilli() + "", now.getEpochSecond() / 1_000 + "000s")) {
+      assertThat(importInto("recent", "a\tm:q\tv\nb\tm:q\tv\t@" + misread + "\n").err())
+          .contains("line 2", "1970", "nothing was imported");
+    }
+    fail("put recent a m:q v --at " + now.toEpochMilli(), "1970");
+    assertThat(succeed("scan recent --tsv").out()).isEmpty();
+
+    String lines = "a\tm:q\tv\t@%dms\nb\tm:q\tv\t@%s\nc\tm:q\tv\t@2020-01-01T00:00:00Z\n";
+    Invocation imported = importInto("recent", lines.formatted(now.toEpochMilli(), now));
+
+    assertThat(imported.exitCode()).isZero();
+    assertThat(imported.err()).contains("1 cell(s) are already past");
+    assertThat(succeed("scan recent --tsv").out()).isEqualTo("a\tm:q\tv\nb\tm:q\tv\n");
   }
 
   @Test
