@@ -26,7 +26,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hbase.CellUtil;
+import org.apache.hadoop.hbase.HBaseConfiguration;
 import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Connection;
@@ -57,7 +59,7 @@ public record FromHBase(
       System.exit(2);
     }
     boolean same;
-    try (Connection hbase = ConnectionFactory.createConnection(); // reads hbase-site.xml
+    try (Connection hbase = ConnectionFactory.createConnection(settingsOfHBase());
         var admin = hbase.getAdmin();
         RefloatClient refloat = RefloatClient.connect(args[2])) {
       var tables = new FromHBase(hbase, TableName.valueOf(args[1]), refloat, args[3]);
@@ -76,6 +78,21 @@ public record FromHBase(
       same = tables.compare(families, splits);
     }
     System.exit(same ? 0 : 1);
+  }
+
+  /** Those of hbase-site.xml. If they choose Refloat, it would be compared with itself. */
+  static Configuration settingsOfHBase() {
+    Configuration settings = HBaseConfiguration.create();
+    Map.of(
+            "hbase.client.connection.impl", "ConnectionImplementation",
+            "hbase.client.registry.impl", "ZKConnectionRegistry")
+        .forEach(
+            (name, hbases) -> {
+              if (settings.getTrimmed(name, "").startsWith("io.refloat.")) {
+                settings.set(name, "org.apache.hadoop.hbase.client." + hbases);
+              }
+            });
+    return settings;
   }
 
   private List<Family> families(org.apache.hadoop.hbase.client.Admin admin) throws IOException {

@@ -47,6 +47,11 @@ public interface RowTransport {
     return 1;
   }
 
+  /** Whether the map at hand has the row in another shard, or at another epoch. */
+  default boolean knowsOtherShardOf(String table, byte[] row, long shardId, long epoch) {
+    return false;
+  }
+
   /** Scans that have one timeout between them, which begins now: the pieces of one row. */
   default Scans scansWithOneTimeout(String table) {
     return scan -> scan(table, scan);

@@ -366,6 +366,14 @@ public final class Table {
     return router.knownShardsIn(name, range.start().toByteArray(), range.end().toByteArray());
   }
 
+  /**
+   * Whether the map that this client holds has the row in another shard than this one, or at
+   * another epoch. It asks nobody, so before the table's first answer it is false.
+   */
+  public boolean knowsOtherShardOf(ByteString row, long shardId, long epoch) {
+    return router.knowsOtherShardOf(name, row.toByteArray(), shardId, epoch);
+  }
+
   private PageFetch.Source pageSource() {
     return new PageFetch.Source(
         router, callbacks, name, pieceListener, () -> caller != null && caller.left.isDone());

@@ -104,9 +104,10 @@ public final class RefloatAsyncConnection implements AsyncConnection {
     throw Failures.refusal("HBCK");
   }
 
-  /** The client follows each table's map as it changes, so it has nothing stale to forget. */
   @Override
-  public void clearRegionLocationCache() {}
+  public void clearRegionLocationCache() {
+    link.clearLocations();
+  }
 
   @Override
   public boolean isClosed() {

@@ -90,9 +90,10 @@ public final class RefloatConnection implements Connection {
     return Admins.hbck();
   }
 
-  /** The client follows each table's map as it changes, so it has nothing stale to forget. */
   @Override
-  public void clearRegionLocationCache() {}
+  public void clearRegionLocationCache() {
+    link.clearLocations();
+  }
 
   @Override
   public void close() {

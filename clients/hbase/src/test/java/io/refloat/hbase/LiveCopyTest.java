@@ -12,9 +12,11 @@ import io.refloat.client.RowChange;
 import io.refloat.client.Scan;
 import io.refloat.client.Table;
 import io.refloat.protocol.table.Granularity;
+import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
@@ -97,27 +99,44 @@ class LiveCopyTest {
         .containsExactly(Long.MAX_VALUE - 5, Long.MAX_VALUE - 5);
   }
 
-  /** Runs LiveCopy.java with the example, on the client as it is before shading. */
+  @Test
+  void settingsThatChooseRefloatDoNotMakeItPassForHBase(@TempDir Path sources) throws Exception {
+    Path main =
+        Files.copy(Path.of("src/test/example/Settings.java"), sources.resolve("Settings.java"));
+    try (var site = Files.newOutputStream(sources.resolve("hbase-site.xml"))) {
+      cluster.settings().writeXml(site);
+    }
+
+    assertThat(run(main))
+        .contains("client.ConnectionImplementation", "client.ZKConnectionRegistry")
+        .doesNotContain("io.refloat");
+  }
+
   private void copy(Path sources, String mode) throws Exception {
-    String example = Files.readString(Path.of("../../examples/FromHBase.java"));
-    Files.writeString(sources.resolve("FromHBase.java"), example.replace("io.refloat.shaded.", ""));
     Path main =
         Files.copy(Path.of("src/test/example/LiveCopy.java"), sources.resolve("LiveCopy.java"));
-    Process copy =
-        new ProcessBuilder(
+    run(main, cluster.local().address().toString(), name, mode);
+  }
+
+  /** Runs a program beside the example, on the client as it is before shading. */
+  private static String run(Path main, String... arguments) throws Exception {
+    String example = Files.readString(Path.of("../../examples/FromHBase.java"));
+    Files.writeString(
+        main.resolveSibling("FromHBase.java"), example.replace("io.refloat.shaded.", ""));
+    var command =
+        new ArrayList<>(
+            List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-Xmx512m",
                 "-XX:TieredStopAtLevel=1",
                 "-cp",
-                System.getProperty("java.class.path"),
-                main.toString(),
-                cluster.local().address().toString(),
-                name,
-                mode)
-            .redirectErrorStream(true)
-            .start();
-    String said = new String(copy.getInputStream().readAllBytes(), UTF_8);
-    assertThat(copy.waitFor()).as(said).isZero();
+                main.getParent() + File.pathSeparator + System.getProperty("java.class.path"),
+                main.toString()));
+    command.addAll(List.of(arguments));
+    Process program = new ProcessBuilder(command).redirectErrorStream(true).start();
+    String said = new String(program.getInputStream().readAllBytes(), UTF_8);
+    assertThat(program.waitFor()).as(said).isZero();
+    return said;
   }
 
   private List<String> rows() {

@@ -104,6 +104,12 @@ record RoutedTransport(
   }
 
   @Override
+  public boolean knowsOtherShardOf(String table, byte[] row, long shardId, long epoch) {
+    ShardRoute route = router.maps.knownRouteOf(table, row);
+    return route != null && (route.shardId != shardId || route.epoch != epoch);
+  }
+
+  @Override
   public long maxOutstandingBytes() {
     return router.maxOutstandingBytes;
   }

@@ -69,6 +69,11 @@ final class ShardMaps implements ShardMapWatcher.Listener {
     return watcher == null ? 1 : 1 + watcher.map.startsWithin(start, end);
   }
 
+  @Nullable ShardRoute knownRouteOf(String table, byte[] row) {
+    ShardMapWatcher watcher = watchers.get(table);
+    return watcher == null ? null : watcher.map.routeFor(row);
+  }
+
   void askAgainIfLost(long nowNanos) {
     watchers.values().forEach(watcher -> watcher.askAgainIfLost(nowNanos));
   }

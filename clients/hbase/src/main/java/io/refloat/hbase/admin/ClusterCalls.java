@@ -15,6 +15,7 @@ import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.hadoop.hbase.ClusterMetrics;
 import org.apache.hadoop.hbase.ClusterMetricsBuilder;
 import org.apache.hadoop.hbase.DoNotRetryIOException;
@@ -39,7 +40,9 @@ final class ClusterCalls {
   private final Cluster cluster;
   private final Regions regions;
 
-  /** MapReduce asks about each server in turn, and each answer takes the table's whole map. */
+  // Programs ask about each server in turn, and each answer takes all of a table's shards.
+  private final Cache<TableName, Map<Long, ShardSize>> shardSizes =
+      CacheBuilder.newBuilder().expireAfterWrite(METRICS_KEPT).build();
   private final Cache<TableName, Map<ServerName, List<RegionMetrics>>> metrics =
       CacheBuilder.newBuilder().expireAfterWrite(METRICS_KEPT).build();
 
@@ -112,7 +115,13 @@ final class ClusterCalls {
   public List<RegionMetrics> getRegionMetrics(ServerName server, @Nullable TableName table)
       throws IOException {
     return new ArrayList<>(
-        (table == null ? ofAllTables() : lately(table)).getOrDefault(server, List.of()));
+        (table == null ? ofAllTables() : ofTable(table, server)).getOrDefault(server, List.of()));
+  }
+
+  private Map<ServerName, List<RegionMetrics>> ofTable(TableName table, ServerName server)
+      throws IOException {
+    Optional<RegionListing> listed = RegionListing.toMeasure(cluster.link(), table, server);
+    return listed.isPresent() ? measure(table, listed.get().regionsOn(server)) : lately(table);
   }
 
   private Map<ServerName, List<RegionMetrics>> ofAllTables() throws IOException {
@@ -128,17 +137,29 @@ final class ClusterCalls {
   private Map<ServerName, List<RegionMetrics>> lately(TableName table) throws IOException {
     Map<ServerName, List<RegionMetrics>> known = metrics.getIfPresent(table);
     if (known == null) {
-      known = measure(table);
+      known = measure(table, regions.of(table));
       metrics.put(table, known);
     }
     return known;
   }
 
-  private Map<ServerName, List<RegionMetrics>> measure(TableName table) throws IOException {
-    var sizes = new HashMap<Long, ShardSize>();
-    cluster.ask(table, Admin::shardSizes).forEach(it -> sizes.put(it.getShardId(), it));
+  private Map<Long, ShardSize> sizesOf(TableName table) throws IOException {
+    Map<Long, ShardSize> known = shardSizes.getIfPresent(table);
+    if (known == null) {
+      known = new HashMap<>();
+      for (ShardSize size : cluster.ask(table, Admin::shardSizes)) {
+        known.put(size.getShardId(), size);
+      }
+      shardSizes.put(table, known);
+    }
+    return known;
+  }
+
+  private Map<ServerName, List<RegionMetrics>> measure(
+      TableName table, List<HRegionLocation> locations) throws IOException {
+    Map<Long, ShardSize> sizes = sizesOf(table);
     var byServer = new HashMap<ServerName, List<RegionMetrics>>();
-    for (HRegionLocation location : regions.of(table)) {
+    for (HRegionLocation location : locations) {
       ShardSize size =
           sizes.getOrDefault(location.getRegion().getRegionId(), ShardSize.getDefaultInstance());
       byServer

@@ -1,67 +1,84 @@
 package io.refloat.hbase.admin;
 
+import com.google.protobuf.ByteString;
 import io.refloat.environment.Backoff;
 import io.refloat.environment.Deadline;
 import io.refloat.environment.Environment;
 import io.refloat.hbase.call.ClusterLink;
 import io.refloat.hbase.mapping.Failures;
+import io.refloat.hbase.mapping.TableNames;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.Objects;
-import java.util.TreeMap;
 import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.HRegionLocation;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.NoServerForRegionException;
+import org.apache.hadoop.hbase.client.RegionInfo;
 import org.apache.hadoop.hbase.client.RegionLocator;
-import org.apache.hadoop.hbase.util.Bytes;
 import org.apache.hadoop.hbase.util.Pair;
 import org.jspecify.annotations.Nullable;
 
-/** Each shard is a region. The map is kept, since MapReduce asks about every split. */
+/**
+ * Each shard is a region. As in HBase, a location is kept until the connection's own requests have
+ * shown it to be outdated, or the program clears it.
+ */
 public final class RefloatRegionLocator implements RegionLocator {
   private static final Backoff WHILE_OFFLINE =
       new Backoff(Duration.ofMillis(50), Duration.ofSeconds(2));
 
+  /** No recovery takes longer. */
+  private static final Duration LONGEST_WAIT_OF_A_LISTING = Duration.ofSeconds(70);
+
   private final Cluster cluster;
   private final TableName table;
-  private volatile @Nullable NavigableMap<byte[], HRegionLocation> byStart;
+  private volatile @Nullable RegionListing kept;
 
   public RefloatRegionLocator(ClusterLink link, TableName table) {
     cluster = new Cluster(link);
     this.table = table;
   }
 
+  /** Waits for shards that are moving or being recovered, since a planner would skip those. */
   @Override
   public List<HRegionLocation> getAllRegionLocations() throws IOException {
-    return new ArrayList<>(reload().values());
+    Duration patience =
+        Collections.min(List.of(cluster.link().timeout(), LONGEST_WAIT_OF_A_LISTING));
+    Deadline deadline = Deadline.after(Environment.system(), patience);
+    RegionListing listing = fetch();
+    for (int tries = 1; !listing.isOnline() && !deadline.hasPassed(); tries++) {
+      pause(tries);
+      listing = listing.withServersOf(fetch());
+    }
+    kept = listing;
+    listing.offerForMeasuring();
+    return new ArrayList<>(listing.regions());
   }
 
   /** Waits for a shard that is offline, since callers count on a server. There are no replicas. */
   @Override
   public HRegionLocation getRegionLocation(byte @Nullable [] row, int replica, boolean reloads)
       throws IOException {
-    Environment environment = Environment.system();
-    Deadline deadline = Deadline.after(environment, cluster.link().timeout());
     byte[] key = row == null ? HConstants.EMPTY_START_ROW : row;
-    NavigableMap<byte[], HRegionLocation> map = reloads ? null : byStart;
-    for (int tries = 1; ; tries++, map = null) {
-      HRegionLocation found =
-          Objects.requireNonNull((map == null ? reload() : map).floorEntry(key)).getValue();
-      if (found.getServerName() != null) {
-        return found;
+    RegionListing listing = kept;
+    if (listing != null && !reloads && !listing.isCleared()) {
+      HRegionLocation known = listing.regionOf(key);
+      if (listing.isMeasured()) {
+        return requireOnline(known); // any other region would have no size
       }
-      if (deadline.hasPassed()) {
-        throw new NoServerForRegionException(
-            found.getRegion().getRegionNameAsString() + " is offline");
+      if (known.getServerName() != null && !isOutdated(known, key)) {
+        return known;
       }
-      try {
-        environment.sleep(WHILE_OFFLINE.after(tries));
-      } catch (InterruptedException e) {
-        throw Failures.toHBase(e, table);
+    }
+    Deadline deadline = Deadline.after(Environment.system(), cluster.link().timeout());
+    for (int tries = 1; ; pause(tries++)) {
+      listing = fetch();
+      kept = listing;
+      HRegionLocation found = listing.regionOf(key);
+      if (found.getServerName() != null || deadline.hasPassed()) {
+        return requireOnline(found);
       }
     }
   }
@@ -72,26 +89,60 @@ public final class RefloatRegionLocator implements RegionLocator {
   }
 
   /**
-   * Parallel readers divide their work by these, so large shards come in {@link EvenRanges parts}.
+   * Whoever plans a job gets large shards in {@link EvenRanges parts}. Others get the shards' own
+   * bounds, since those parts vary from call to call, and a partitioner's mappers must agree.
    */
   @Override
   public Pair<byte[][], byte[][]> getStartEndKeys() throws IOException {
-    List<byte[]> bounds = new EvenRanges(cluster, table).startsIn(getAllRegionLocations());
+    RegionListing listing = kept;
+    List<HRegionLocation> regions = new Regions(cluster).of(table);
+    var bounds = new ArrayList<byte[]>();
+    if (listing != null && listing.isMeasured()) {
+      bounds.addAll(new EvenRanges(cluster, table).startsIn(regions));
+    } else {
+      kept = new RegionListing(cluster.link(), table, regions);
+      regions.stream()
+          .map(HRegionLocation::getRegion)
+          .map(RegionInfo::getStartKey)
+          .forEach(bounds::add);
+    }
     byte[][] starts = bounds.toArray(byte[][]::new);
     bounds.add(HConstants.EMPTY_END_ROW);
     return new Pair<>(starts, bounds.subList(1, bounds.size()).toArray(byte[][]::new));
   }
 
-  private NavigableMap<byte[], HRegionLocation> reload() throws IOException {
-    var map = new TreeMap<byte[], HRegionLocation>(Bytes.BYTES_COMPARATOR);
-    new Regions(cluster).of(table).forEach(it -> map.put(it.getRegion().getStartKey(), it));
-    byStart = map;
-    return map;
+  private RegionListing fetch() throws IOException {
+    return new RegionListing(cluster.link(), table, new Regions(cluster).of(table));
+  }
+
+  private boolean isOutdated(HRegionLocation location, byte[] row) throws IOException {
+    return cluster
+        .link()
+        .client()
+        .table(TableNames.toRefloat(table))
+        .knowsOtherShardOf(
+            ByteString.copyFrom(row), location.getRegion().getRegionId(), location.getSeqNum());
+  }
+
+  private static HRegionLocation requireOnline(HRegionLocation location) throws IOException {
+    if (location.getServerName() == null) {
+      throw new NoServerForRegionException(
+          location.getRegion().getRegionNameAsString() + " is offline");
+    }
+    return location;
+  }
+
+  private void pause(int tries) throws IOException {
+    try {
+      Environment.system().sleep(WHILE_OFFLINE.after(tries));
+    } catch (InterruptedException e) {
+      throw Failures.toHBase(e, table);
+    }
   }
 
   @Override
   public void clearRegionLocationCache() {
-    byStart = null;
+    kept = null;
   }
 
   @Override

@@ -17,8 +17,8 @@ import org.apache.hadoop.hbase.client.RegionInfoBuilder;
 import org.apache.hadoop.hbase.util.Bytes;
 
 /**
- * Shards as HBase's regions. A region's id is its shard's, and a server's start code its
- * incarnation.
+ * Shards as HBase's regions. A region's id is its shard's, a location's sequence number the shard's
+ * epoch, and a server's start code its incarnation.
  */
 record Regions(Cluster cluster) {
   /** In order of key. One that is closed or being recovered has no server. */
@@ -37,7 +37,8 @@ record Regions(Cluster cluster) {
               region,
               server == null
                   ? null
-                  : ServerName.valueOf(server.getAddress(), server.getIncarnation())));
+                  : ServerName.valueOf(server.getAddress(), server.getIncarnation()),
+              shard.epoch()));
     }
     return regions;
   }

@@ -4,6 +4,7 @@ import io.refloat.client.ClientOptions;
 import io.refloat.client.RefloatClient;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hbase.DoNotRetryIOException;
 import org.apache.hadoop.hbase.HConstants;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What the tables and admins of one connection share. Safe to use from any thread. */
 public final class ClusterLink implements AutoCloseable {
-  /** The setting that holds the cluster's address, as {@code refloat status} prints it. */
+  /** The setting that holds the cluster's address, as {@code refloat cluster up} prints it. */
   public static final String CLUSTER = "refloat.cluster";
 
   /** The name by which the cluster knows this program, without TLS. */
@@ -24,6 +25,7 @@ public final class ClusterLink implements AutoCloseable {
   private final ClientOptions options;
   private final Duration timeout;
   private final RefloatClient client;
+  private final AtomicLong clearings = new AtomicLong();
   private volatile boolean closed;
 
   /** Made for the first caller who will wait for longer than {@link #client} does. */
@@ -33,6 +35,7 @@ public final class ClusterLink implements AutoCloseable {
   public ClusterLink(Configuration settings) throws IOException {
     this.settings = settings;
     address = addressIn(settings);
+    OtherClusters.refuseAnyIn(settings);
     timeout =
         timeoutOf(
             settings.getLong(
@@ -57,7 +60,9 @@ public final class ClusterLink implements AutoCloseable {
     String address = settings.getTrimmed(CLUSTER, "");
     if (address.isEmpty()) {
       throw new DoNotRetryIOException(
-          "set " + CLUSTER + " to the address that 'refloat status' prints");
+          "set "
+              + CLUSTER
+              + " to the address that 'refloat cluster up' or 'refloat machine up' prints");
     }
     return address;
   }
@@ -84,6 +89,15 @@ public final class ClusterLink implements AutoCloseable {
   RefloatClient clientThatWaits(Duration time) throws DoNotRetryIOException {
     requireOpen();
     return time.compareTo(timeout) <= 0 ? client : patientClient();
+  }
+
+  /** Has every locator of the connection forget what it has kept. */
+  public void clearLocations() {
+    clearings.incrementAndGet();
+  }
+
+  public long clearingsOfLocations() {
+    return clearings.get();
   }
 
   public boolean isClosed() {

@@ -4,7 +4,6 @@ import static org.apache.hadoop.hbase.util.Bytes.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.protobuf.ByteString;
 import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
@@ -19,13 +18,11 @@ import java.lang.reflect.Method;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Random;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hbase.DoNotRetryIOException;
 import org.apache.hadoop.hbase.HRegionLocation;
 import org.apache.hadoop.hbase.InvalidFamilyOperationException;
@@ -51,7 +48,6 @@ import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.apache.hadoop.hbase.snapshot.SnapshotDoesNotExistException;
 import org.apache.hadoop.hbase.snapshot.SnapshotExistsException;
-import org.apache.hadoop.hbase.util.Bytes;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -273,38 +269,6 @@ class AdminTest {
     assertThatThrownBy(() -> admin.move(unknown)).isInstanceOf(UnknownRegionException.class);
     assertThatThrownBy(() -> HBaseApiCluster.shared().async.getAdmin().flushRegion(unknown).join())
         .hasCauseInstanceOf(UnknownRegionException.class);
-  }
-
-  @Test
-  void parallelReadersGetALargeShardInEvenParts() throws IOException {
-    TableName table = create("even");
-    var random = new Random(1);
-    var value = new byte[1_000];
-    direct
-        .table("even")
-        .writeAll(
-            IntStream.range(0, 4_000)
-                .mapToObj(
-                    row -> {
-                      random.nextBytes(value);
-                      return RowChange.of("%04d".formatted(row))
-                          .put("f", ByteString.EMPTY, ByteString.copyFrom(value));
-                    })
-                .toList());
-    admin.flush(table);
-    Configuration settings = HBaseApiCluster.shared().settings();
-    settings.set("refloat.split.bytes", "1m");
-
-    try (var reader = new RefloatConnection(settings)) {
-      byte[][] starts = reader.getRegionLocator(table).getStartKeys();
-
-      assertThat(starts.length).isEqualTo(4);
-      for (int part = 1; part < starts.length; part++) {
-        assertThat(Integer.parseInt(Bytes.toString(starts[part])))
-            .isBetween(part * 1_000 - 200, part * 1_000 + 200);
-      }
-    }
-    assertThat(connection.getRegionLocator(table).getStartKeys().length).isEqualTo(1);
   }
 
   @Test

@@ -1,0 +1,50 @@
+package io.refloat.hbase.call;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.refloat.hbase.RefloatConnection;
+import java.io.IOException;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hbase.DoNotRetryIOException;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A connection sends nothing before its first request, so no cluster runs here. */
+class OtherClustersTest {
+  private static final String PEER = "127.0.0.1:1:/hbase";
+
+  private final Configuration settings = new Configuration(false);
+
+  OtherClustersTest() {
+    settings.set("refloat.cluster", "127.0.0.1:1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "hbase.mapred.output.quorum,   would write to the Refloat that it reads",
+    "sync.table.target.zk.cluster, would write to the Refloat that it reads",
+    "sync.table.source.zk.cluster, would reach Refloat for both tables"
+  })
+  void aJobThatNamesAnotherClusterOnlyByItsZooKeeperIsRefused(String setting, String reason) {
+    settings.set(setting, PEER);
+
+    assertThatThrownBy(() -> new RefloatConnection(settings))
+        .isInstanceOf(DoNotRetryIOException.class)
+        .hasMessageContaining(reason);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "hbase.client.connection.impl, org.apache.hadoop.hbase.client.ConnectionImplementation",
+    "refloat.cluster,              127.0.0.1:2"
+  })
+  void oneThatSaysHowToReachItsTargetRuns(String setting, String value) throws IOException {
+    settings.set("hbase.mapred.output.quorum", PEER);
+    settings.set("hbase.mapred.output." + setting, value);
+
+    try (var connection = new RefloatConnection(settings)) {
+      assertThat(connection.isClosed()).isFalse();
+    }
+  }
+}
