@@ -849,3 +849,16 @@ Another tester read `f4cdef73` and `6acb0465`, and did not run them.
 |---|---|
 | `LogWriterFaultsTest.aWriterIsConfirmedWithoutAnyDiskButOnlyByEveryCopy` | **Weaker by itself,** since its last assertion says nothing once the writer has moved on. The old one was wrong, and the new one has no race: a writer's `clocks` change before the segment that it asks about |
 | `TokenChecksTest`, with it | **Stricter on the rule.** A bad token is tried in each of three places, after a control with none. A copy that is dead, and the writer's one line that calls `areAllGood`, are covered only when the old case wins its race |
+
+## After three failed runs of CI
+
+| check | the change |
+|---|---|
+| `ShimTest`, three cases | Plain sockets in place of gRPC. They now tell a connection that is silent from one that cannot be made |
+| `MachineCommandsTest` | It waits for a killed process to exit, where it polled for 10 s |
+| `StoreDrillsTest.aRackThatHeldTheCoordinatorComesBack` | The brownout must have a second at least. It could not fail before |
+| `HdfsDefaultsTest`, N39 and N57 | Each has a control with sound disks, and is skipped if that is as slow. Any slowness used to pass for the bug |
+| `test-upgrade.sh` | It upgrades from `4aec7cd4`, where it did from `421a3865`. In a shallow clone the suite is reported as skipped, where it passed |
+| `AdminTest.parallelReadersGetALargeShardInEvenParts` | Now in `RegionLocatorTest`, with the same rows and bounds. It first asks for sizes, as a job does |
+| `testing/hbase-programs/run` | Its SyncTable from HBase [never read HBase](bugs/copy-compared-refloat-with-itself.md). It now demands a refusal |
+| C1, C4, C44, C48, K18, N22, CL20, CH1, PC20 | Passing tests demanded the harm. Their expected failures of `421a3865` are back |

@@ -13,6 +13,13 @@ These have the most to teach:
 
 | id | what happened | status |
 |---|---|---|
+| GW10 (N22) | [A paused gateway applied a delete after its retry](paused-gateway-sent-a-stale-write.md) | fixed in part |
+| GW8, CL20 (N13) | [A waiting alteration and a resumed scan reached a namesake](gateway-reached-a-namesake.md) | fixed in part |
+| C1, C4, C5, C6 | [Without a majority of right clocks, timestamps are wrong](timestamps-without-right-clocks.md) | fixed in part |
+| C48 | [A monotonic clock that runs at many times its rate expires cells early](very-fast-clock-is-believed.md) | fixed in part |
+| CH1, OT14 | [A drop waits a day for a log that is lost](drop-waits-a-day-for-a-lost-log.md) | fixed in part |
+| PC20 | [An alteration committed though it could never end](alteration-behind-an-unfenced-log.md) | fixed in part |
+| C44 | [A machine that wakes from a suspension gives timestamps that are behind](woken-machine-stamps-in-the-past.md) | open |
 |  | [A snapshot of a very large state cost the coordinator its term](large-snapshot-cost-the-coordinator-its-term.md) | fixed, as far as a benchmark shows |
 |  | [Many clients made a slow cluster stand still](clients-searched-themselves-to-a-standstill.md) | two causes are fixed |
 | TN6, TN7 | [A flood that had only stalled was let go](stalled-flood-was-let-go.md) | fixed for stalls |
@@ -80,28 +87,25 @@ These have the most to teach:
 | id | what happened | status |
 |---|---|---|
 | N23 | [Through a gateway, a retry is a new write](gateway-retry-is-a-new-write.md) | fixed in part, and the rest stated |
-| GW10 (N22) | [A paused gateway applied a delete after its retry](paused-gateway-sent-a-stale-write.md) | fixed in part, and the rest stated |
-| GW8, CL20 (N13) | [A waiting alteration and a resumed scan reached a namesake](gateway-reached-a-namesake.md) | fixed in part, and the rest stated |
 | R3 | [One caller's stamps left other clients unable to write to any table](poisoned-stamps-stopped-other-clients.md) | fixed in part, and the rest stated |
 | PC2, PC5, PC6 | [One coordinator's clock deleted snapshots and forgot tokens](one-clock-deleted-snapshots-and-tokens.md) | fixed in part, and the rest stated |
 | CN11, BC2, CN18, CN19, CN23 | [A drop through a gateway was begun after its call had ended](stale-submission-was-carried-out.md) | fixed in part, and the rest stated |
-| C1, C4, C5, C6 | [Without a majority of right clocks, timestamps are wrong](timestamps-without-right-clocks.md) | fixed in part, and the rest stated |
-| C48 | [A monotonic clock that runs at many times its rate expires cells early](very-fast-clock-is-believed.md) | fixed in part, and the rest stated |
 | N20 | [An import does not notice lines that another program has dropped](dropped-lines-go-unnoticed.md) | fixed in part, and the rest stated |
 | CN14, BC1, CN21 | [A clone dropped writes whose tokens only its source had seen](clone-took-its-sources-tokens.md) | fixed in part, and the rest stated |
-| CH1, OT14 | [A drop waits a day for a log that is lost](drop-waits-a-day-for-a-lost-log.md) | fixed in part, and the rest stated |
-| PC20 | [An alteration committed though it could never end](alteration-behind-an-unfenced-log.md) | fixed in part, and the rest stated |
 | N5 | [HDFS can still cut a log whose lease is made to end](hdfs-cuts-a-log-whose-lease-ends.md) | fixed in part, and the rest stated |
 | N9 | [Giving up a damaged file took values for its structure](salvage-took-values-for-structure.md) | fixed in part, and the rest stated |
 | N44, K28 | [One certificate could not be revoked](one-certificate-cannot-be-revoked.md) | stated |
 | G12 | [Through a gateway, a put that is sent again can replace a later append or increment](retried-put-replaces-a-later-append.md) | stated |
-| C44 | [A machine that wakes from a suspension gives timestamps that are behind](woken-machine-stamps-in-the-past.md) | stated |
 | N24 | [Cells do not age while the whole cluster is off](cells-do-not-age-while-the-cluster-is-off.md) | stated |
 
 ## Fixed
 
 | id | what happened | status |
 |---|---|---|
+| PB2, HB11, AM5 | [A job skipped shards that changed while it was planned](spark-skipped-changing-shards.md) | fixed |
+| PB1, AM2 | [A copy from HBase was compared with itself](copy-compared-refloat-with-itself.md) | fixed |
+| PB5 | [Imported cells had expired on arrival](imported-cells-expired-at-once.md) | fixed |
+| CI4, CI7, CI8 | [Chaos left its history unchecked, and tests assumed too much](checks-failed-for-their-own-reasons.md) | fixed |
 |  | [Slow servers were refilled between their spells](slow-servers-were-refilled-between-spells.md) | fixed |
 |  | [A paced call waited for longer than its timeout](a-paced-call-outwaited-its-timeout.md) | fixed |
 |  | [Second connections kept the last descriptors](second-connections-kept-the-last-descriptors.md) | fixed |

@@ -1,6 +1,6 @@
 # Through a gateway, an abandoned attempt can land after its retry
 
-Id: K18. Status: the late write that is left is stated in the manual, not fixed. The refusal of a slow clock's prompt write is open.
+Id: K18. Status: the late write that is left is open. The refusal of a slow clock's prompt write is open.
 
 Found by: the independent hunt at `0c425d1a`, among the weaknesses that the journal had recorded.
 

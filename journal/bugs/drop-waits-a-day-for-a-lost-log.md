@@ -1,6 +1,6 @@
 # A drop waits a day for a log that is lost
 
-Ids: CH1, OT14. Status: fixed in part. The rest is stated, not fixed.
+Ids: CH1, OT14. Status: fixed in part. The rest is open.
 
 Found by: a review of the checks at cluster version 9, which asked why the three small tests of `LostLogTest` ran for over five minutes.
 
@@ -18,6 +18,6 @@ A log that has lost only its end never held a drop up, though this page once sai
 
 **A lost flush note (OT14).** An independent test of the operator's tools at `99824313` found that the drop still hung if the log's flush note was lost. The shortcut below looked only for the log's own name. Now any lost name calls for the survey. The second case of `AbandonDamagedLogTest.aDamagedFlushNoteKeepsItsShardsOfflineUntilTheLogIsGivenUp` was seen to fail.
 
-**Tests.** `LostLogTest.aPlainDropOfSuchATableDoesNotWaitADay` was seen to fail. `aDropWhoseLogIsLostAfterItsCommitEndsWithItsUndo` has the later loss. So has `suchADropWaitsUntilTheLogIsGivenUpAndNoLonger`, which asserts what the manual states: `lost list` names the log, and the drop ends within 60 s of `lost abandon`. It replaces an expected failure. A drop that ended by itself would give up acknowledged writes, which only an operator may.
+**Tests.** `LostLogTest.aPlainDropOfSuchATableDoesNotWaitADay` was seen to fail. `aDropWhoseLogIsLostAfterItsCommitEndsWithItsUndo` has the later loss. So has `suchADropWaitsUntilTheLogIsGivenUpAndNoLonger`, which asserts what the manual states: `lost list` names the log, and the drop ends within 60 s of `lost abandon`. `suchADropDoesNotWaitADay` is the expected failure. A drop that ended by itself must not give up acknowledged writes, so it would have to free the name and the lock, and leave its undo unfinished. That has not been tried.
 
 **Cost.** A drop amid a recovery first waits for two listings of storage. At first it always surveyed all losses, which asks the core for the state, and so hung `SnapshotCrashTest`, whose background work runs on the core's thread.

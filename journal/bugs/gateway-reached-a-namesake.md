@@ -1,6 +1,6 @@
 # A waiting alteration and a resumed scan reached a namesake
 
-Id: GW8, CL20 (N13). Status: fixed for clients that return cookies. The rest is stated in the manual, not fixed.
+Id: GW8, CL20 (N13). Status: fixed for clients that return cookies. The rest is open.
 
 Found by: independent tests of the gateway and of the client at `67bf8071`.
 

@@ -1,6 +1,6 @@
 # A paused gateway applied a delete after its retry
 
-Id: GW10 (N22). Status: fixed for a pause, and for every retry that is marked as one, except behind a proxy. The rest is stated in the manual, not fixed.
+Id: GW10 (N22). Status: fixed for a pause, and for every retry that is marked as one, except behind a proxy. The rest is open.
 
 Found by: an independent test of the gateway at `67bf8071`, with real processes.
 
@@ -42,7 +42,7 @@ That starved a busy row's other writers, so a retry now [turns away only like ch
 | Take every write for a retry | A copy that is sent again has an answer of up to 100 ms ago, so on a busy row it would never get in |
 
 **What is left.** A retry without that header, as one that a program makes itself, fences nothing. The argument above holds for it, and `AbandonedAttemptTest` shows that the attempt lands once.
-A proxy that ends HTTP/2 answers pings for a caller that has left, so behind one a marked retry fences nothing either. `HeldUpWriteTest.behindAProxyItCanLandAfterAMarkedRetryButNotOnceItHasEnded` asserts that bound.
+A proxy that ends HTTP/2 answers pings for a caller that has left, so behind one a marked retry fences nothing either. `HeldUpWriteTest.norAfterAMarkedRetryBehindAProxy` is the expected failure.
 The gateway could ignore a known proxy's answers, and go by the call's arrival. But every write that waited for a shard to open, or met another's retry, would then fail for good, and libraries do not repeat increments or conditional writes.
 
 **Tests.** `HeldUpWriteTest.norAfterItsRetry`, with and without a new owner, and `AbandonedAttemptTest.theStoreIsToldWhenTheCallerLastWaitedAndWhenItTriedAgain` were seen to fail without it. `RetriedRowsTest` has the rule's edges.

@@ -1,6 +1,6 @@
 # Without a majority of right clocks, timestamps are wrong
 
-Id: C1, C4, C5, C6 (what is left of them). Status: stated in the manual, not fixed.
+Id: C1, C4, C5, C6 (what is left of them). Status: open.
 
 Found by: the independent hunt at `0c425d1a`.
 

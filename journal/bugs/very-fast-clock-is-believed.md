@@ -1,6 +1,6 @@
 # A monotonic clock that runs at many times its rate expires cells early
 
-Id: C48. Status: early expiry is fixed on the last of several machines. The rest is stated in the manual, not fixed.
+Id: C48. Status: early expiry is fixed on the last of several machines. The rest is open.
 
 Found by: the developer, in virtual time, while attacking the fix of [C46](quick-small-leaps-add-up.md).
 
@@ -130,7 +130,7 @@ After a day the missing machines are forgotten, and the machine is a cluster of 
 
 1. **On a cluster of one machine, what the clock gains while no other machine shows it a rate.** Nobody is connected, or only readers from before version 7, whose reads and calls for maps carry no clock. For a clock that is shown in passing, it is the gain since the last showing, and a first gap until the next one.
    In each case the machine sees what a sound one sees in a longer time, beside a client that was silent or suspended. An idle client of today joins in within 3 s of the node's clock.
-   `LoneMachineTest.withNoClientConnectedCellsGoEarlyByWhatItsClockGainsAndNoMore` asserts that bound.
+   `LoneMachineTest.andGoEarlyByNoMoreThanItsClockGains` asserts that bound, and `cellsLastThoughNoClientIsConnected` is the expected failure.
 2. **Timestamps are ahead** (18.2, 3.7 and 7.1 s in the three seeds). A fast machine with a sound client sees the same as a sound machine with a slow one, and here neither choice is harmless.
    Several clients that agree are no majority: nothing shows that they have separate hosts, and whoever may read could pass for many and set every timestamp back.
 

@@ -1,6 +1,6 @@
 # A machine that wakes from a suspension gives timestamps that are behind
 
-Id: C44. Status: what is left is stated in the manual, not fixed.
+Id: C44. Status: what is left is open.
 
 Found by: the developer, by reading. It is what is left of [C29](paused-servers-age-what-a-suspended-one-stamped.md).
 

@@ -59,23 +59,11 @@ class HeldUpAttemptTest {
     assertTheFirstAttemptIsRefusedAtItsDeadline(15, false);
   }
 
-  /** It looks like one from a right clock that is 5 s old, and gets no more than its timeout. */
+  /** It looks like one from a right clock that is 5 s old. */
   @Test
-  void butOneThatWasHeldUpBeforeAProxyIsAppliedOnce() {
-    Simulation.run(
-        1,
-        simulation -> {
-          var caller = new Caller(simulation);
-          caller.secondsAhead = 15;
-          caller.behindProxy = true;
-          Metadata attempt = caller.beginAttempt();
-          simulation.driver().sleep(ofSeconds(20));
-
-          caller.deliver("held up", attempt);
-
-          assertThat(caller.store.applied).containsExactly("held up");
-          assertThat(caller.store.timeoutsMillis.getFirst()).isLessThanOrEqualTo(20_000);
-        });
+  @KnownBug(id = "K18", failsWith = "Expecting empty but was: [\"held up\"]")
+  void norIsItIfItWasHeldUpBeforeAProxy() {
+    assertTheFirstAttemptIsRefusedAtItsDeadline(15, true);
   }
 
   /** Nothing says that a proxy is there, and it answers the ping itself. */

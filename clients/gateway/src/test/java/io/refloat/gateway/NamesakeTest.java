@@ -6,10 +6,8 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import com.google.bigtable.v2.BigtableGrpc;
 import com.google.bigtable.v2.MutateRowsRequest;
 import com.google.bigtable.v2.ReadRowsRequest;
-import com.google.bigtable.v2.ReadRowsResponse;
 import com.google.cloud.bigtable.admin.v2.models.CreateTableRequest;
 import com.google.cloud.bigtable.admin.v2.models.ModifyColumnFamiliesRequest;
-import com.google.common.collect.ImmutableList;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.stub.MetadataUtils;
@@ -129,22 +127,19 @@ class NamesakeTest extends BigtableTestCase {
 
   /** Node's client resumes in this way. */
   @Test
-  void butAReadThatIsResumedWithoutCookiesGoesOnInTheTableThatHasTheName() {
+  @KnownBug(id = "CL20", failsWith = "a failure with")
+  void norDoesAReadThatIsResumedWithoutCookies() {
     write("a", set("f", "q", 0, "old"));
     var request = ReadRowsRequest.newBuilder().setTableName(GatewayCluster.resource(name));
     var stub = BigtableGrpc.newBlockingStub(cluster.channel());
     stub.readRows(request.build()).forEachRemaining(_ -> {});
     cluster.admin.deleteTable(name);
     cluster.admin.createTable(CreateTableRequest.of(name).addFamily("f"));
-    write("a", set("f", "q", 0, "new"));
     write("b", set("f", "q", 0, "new"));
 
     request.getRowsBuilder().addRowRangesBuilder().setStartKeyOpen(bytes("a"));
 
-    assertThat(ImmutableList.copyOf(stub.readRows(request.build())))
-        .flatMap(ReadRowsResponse::getChunksList)
-        .map(it -> it.getRowKey().toStringUtf8() + "=" + it.getValue().toStringUtf8())
-        .containsExactly("b=new");
+    assertFails(Status.Code.NOT_FOUND, name, () -> stub.readRows(request.build()).hasNext());
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.refloat.hdfs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.refloat.environment.Environment;
 import io.refloat.hdfs.TestHdfs.SilentPorts;
@@ -120,6 +121,12 @@ class HdfsDefaultsTest {
             new TestHdfs(disks, List.of("a1", "b1", "c1"), OFFERS_SILENT_NODES, hadoopsDefault);
         SharedStorage storage = hdfs.connect();
         FileWriter file = storage.createFile(new StoragePath("file"))) {
+      try (FileWriter control = storage.createFile(new StoragePath("control"))) {
+        control.write(ByteBuffer.allocate(1));
+        assumeTrue(
+            timeOf(control::commit).compareTo(BEFORE_HADOOP_GIVES_UP) < 0,
+            "the machine is as slow with sound disks");
+      }
       file.write(ByteBuffer.allocate(1));
       CompletableFuture<?> ended = CompletableFuture.completedFuture(true);
       try (var _ = hdfs.hangDiskOf("c1")) {
@@ -209,17 +216,22 @@ class HdfsDefaultsTest {
     Duration delay = Duration.ofMillis(400);
     try (var hdfs = new TestHdfs(disks, List.of("a1", "b1", "c1"), OFFERS_SILENT_NODES)) {
       TestLog log = new TestLog(hdfs, "log").write(1);
+      Duration control = slowestOfTheLastAppends(log);
       try (var _ = hdfs.slowDiskOf("c1", delay)) {
-        List<Duration> appends =
-            Stream.generate(() -> timeOf(() -> log.write(1))).limit(20).toList();
+        assumeTrue(control.compareTo(delay) < 0, "the machine is as slow with sound disks");
 
-        assertThat(Collections.max(appends.subList(10, 20)))
+        assertThat(slowestOfTheLastAppends(log))
             .as("the slowest of the last appends")
             .isLessThan(delay);
       } finally {
         log.crash();
       }
     }
+  }
+
+  private static Duration slowestOfTheLastAppends(TestLog log) {
+    List<Duration> appends = Stream.generate(() -> timeOf(() -> log.write(1))).limit(20).toList();
+    return Collections.max(appends.subList(10, 20));
   }
 
   private static Duration timeOf(Runnable work) {

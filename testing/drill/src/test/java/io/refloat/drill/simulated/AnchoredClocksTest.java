@@ -11,6 +11,7 @@ import io.refloat.client.Table;
 import io.refloat.drill.simulated.Machines.Machine;
 import io.refloat.drill.simulated.Machines.Storage;
 import io.refloat.drill.simulated.TimedCluster.Script;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
 import java.time.Duration;
@@ -146,6 +147,12 @@ class AnchoredClocksTest {
   @Test
   void aVirtualMachineThatWasStoppedWithItsClientTakesAMinuteAndExpiresCellsLate() {
     wakesWithItsClient(SimulatedNode::resume, ofSeconds(65), ofMinutes(4));
+  }
+
+  @Test
+  @KnownBug(id = "C44", failsWith = "[seconds behind]")
+  void norAreItsTimestampsBehindMeanwhile() {
+    wakesWithItsClient(SimulatedNode::resume, ofSeconds(30), ofMinutes(4));
   }
 
   private static void wakesWithItsClient(

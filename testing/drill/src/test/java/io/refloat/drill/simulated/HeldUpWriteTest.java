@@ -82,7 +82,8 @@ class HeldUpWriteTest {
 
   /** The proxy answers the first gateway's pings, and has yet to notice that the caller left. */
   @Test
-  void behindAProxyItCanLandAfterAMarkedRetryButNotOnceItHasEnded() {
+  @KnownBug(id = "N22", failsWith = "[the row that was written after the retry]")
+  void norAfterAMarkedRetryBehindAProxy() {
     PlainCluster.run(
         cluster -> {
           Table table = cluster.create("t", 1);
@@ -98,10 +99,7 @@ class HeldUpWriteTest {
           cluster.simulation.links().heal();
           cluster.await("the first attempt has ended", first::isDone);
 
-          assertThat(table.get("r")).as("the row that was written after the retry").isEmpty();
-          table.write(RowChange.of("r").put("f", "q", "newest"));
-          cluster.sleep(ofSeconds(80));
-          assertThat(table.get("r")).as("the row that was written after its end").isPresent();
+          assertThat(table.get("r")).as("the row that was written after the retry").isPresent();
         });
   }
 

@@ -13,6 +13,7 @@ import io.refloat.client.Table;
 import io.refloat.drill.simulated.Machines.Machine;
 import io.refloat.drill.simulated.Machines.Storage;
 import io.refloat.drill.simulated.TimedCluster.Script;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.clock.CompareRequest;
 import io.refloat.protocol.data.WriteRequest;
@@ -241,7 +242,22 @@ class LoneMachineTest {
 
   /** The machine sees the same as a sound one does in twice the time. */
   @Test
-  void withNoClientConnectedCellsGoEarlyByWhatItsClockGainsAndNoMore() {
+  @KnownBug(id = "C48", failsWith = "[for a new client]")
+  void cellsLastThoughNoClientIsConnected() {
+    run(
+        cluster -> {
+          cluster.machines.client.close();
+          runAt(cluster, 2);
+          cluster.sleep(AGE.minusSeconds(10));
+          runAt(cluster, 1);
+
+          var table = cluster.machines.clientOn(cluster.simulation.node("client")).table("t");
+          assertThat(table.get("r")).as("for a new client").isPresent();
+        });
+  }
+
+  @Test
+  void andGoEarlyByNoMoreThanItsClockGains() {
     run(
         cluster -> {
           cluster.machines.client.close();
@@ -251,9 +267,7 @@ class LoneMachineTest {
           var table = cluster.machines.clientOn(cluster.simulation.node("client")).table("t");
 
           cluster.sleep(AGE.minusSeconds(22));
-          assertThat(table.get("r")).as("before its limit less the gain").isPresent();
-          cluster.sleep(ofSeconds(4));
-          assertThat(table.get("r")).as("after that").isEmpty();
+          assertThat(table.get("r")).isPresent();
         });
   }
 

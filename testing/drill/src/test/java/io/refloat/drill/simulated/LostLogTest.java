@@ -10,6 +10,7 @@ import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatException;
 import io.refloat.client.RowChange;
 import io.refloat.client.Table;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.admin.LostFile;
 import io.refloat.protocol.admin.Operation;
@@ -65,6 +66,26 @@ class LostLogTest {
           cluster.await(
               "the drop ends", () -> admin.operation(id).getState() == Operation.State.COMPLETED);
           cluster.await("the recovery ends", () -> cluster.status().getRunningOperations() == 0);
+        });
+  }
+
+  @Test
+  @KnownBug(id = "CH1", failsWith = "[the drop has ended]")
+  void suchADropDoesNotWaitADay() {
+    PlainCluster.run(cluster -> assertEndsByItself(cluster, dropAndThenLoseTheLog(cluster)));
+  }
+
+  @Test
+  @KnownBug(id = "PC20", failsWith = "[the drop has ended]")
+  void aDropEndsThoughALogCannotBeFenced() {
+    PlainCluster.run(
+        cluster -> {
+          cluster.create("t", 1).write(RowChange.of("row").put("f", "q", "acknowledged"));
+          cluster.coordinatorFaults = Faults.on(Faults.Call.FENCE, "", new Faults.Fate.Refuse());
+          cluster.kill(cluster.ownerOf("t").getName());
+
+          assertEndsByItself(
+              cluster, cluster.client.admin().submit(OperationRequest.dropTable("t")));
         });
   }
 
@@ -143,12 +164,19 @@ class LostLogTest {
     return id;
   }
 
+  private static void assertEndsByItself(PlainCluster cluster, long drop)
+      throws InterruptedException {
+    cluster.sleep(Duration.ofMinutes(11));
+    assertThat(Admin.hasEnded(cluster.client.admin().operation(drop)))
+        .as("the drop has ended")
+        .isTrue();
+  }
+
   /** The bound that the manual states. Other tables are not held up meanwhile. */
   private static void assertWaitsOnlyFor(PlainCluster cluster, long drop, Runnable cure)
       throws InterruptedException {
     Admin admin = cluster.client.admin();
     cluster.sleep(Duration.ofMinutes(11)); // past its deadline
-    assertThat(Admin.hasEnded(admin.operation(drop))).isFalse();
     cluster.create("other", 1).write(RowChange.of("row").put("f", "q", "x"));
 
     cure.run();

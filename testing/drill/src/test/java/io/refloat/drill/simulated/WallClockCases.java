@@ -12,6 +12,7 @@ import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatException;
 import io.refloat.client.RowChange;
 import io.refloat.drill.simulated.Machines.Machine;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.control.CommandRequest;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
@@ -176,6 +177,23 @@ interface WallClockCases extends TimeCases {
   }
 
   @Test
+  @KnownBug(id = "C1", failsWith = "expected: 0L but was: 7")
+  default void aRowThatWasStampedAheadGetsTrueTimestampsOnceTheClockIsMended() {
+    run(
+        1,
+        Duration.ZERO,
+        cluster -> {
+          cluster.cutPower(Duration.ZERO);
+          cluster.start(ofHours(2), 0);
+          cluster.put("probe");
+          cluster.setClocks(Duration.ZERO);
+          cluster.sleep(ofMinutes(2));
+
+          assertThat(cluster.errorOfANewTimestamp()).isZero();
+        });
+  }
+
+  @Test
   default void aCellThatOnlyItsClientTakesForYoungIsRefusedButOldDataIsNot() {
     run(
         1,
@@ -280,7 +298,8 @@ interface WallClockCases extends TimeCases {
 
   /** Its timestamp comes from a clock that no node or client has, such as a sensor's. */
   @Test
-  default void whileAllClocksAreAheadWithItsClientsOnlyACellWithATrueTimestampGoesEarly() {
+  @KnownBug(id = "C4", failsWith = "[the cell with a true timestamp]")
+  default void aCellWithATrueTimestampOutlastsClocksThatAreAllAheadWithItsClients() {
     run(
         1,
         ofMinutes(3),
@@ -298,8 +317,8 @@ interface WallClockCases extends TimeCases {
           cluster.put("stamped by the server");
           cluster.sleep(ofSeconds(170));
 
-          assertThat(cluster.has("r")).isFalse();
           assertThat(cluster.has("stamped by the server")).isTrue();
+          assertThat(cluster.has("r")).as("the cell with a true timestamp").isTrue();
         });
   }
 

@@ -32,7 +32,8 @@ class StoreDrillsTest {
     assertThat(result.get("brownout_watched_s").asInt()).isPositive();
     assertThat(result.get("refused_requests").isIntegralNumber()).isTrue();
     assertThat(result.get("brownout_s").asInt())
-        .isBetween(0, result.get("brownout_watched_s").asInt());
+        .as("the blackout is a part of the brownout")
+        .isBetween(1, result.get("brownout_watched_s").asInt());
   }
 
   @Test
