@@ -1,6 +1,6 @@
 # One certificate could not be revoked
 
-Id: K28, N44. Status: K28 is fixed. N44 is stated in the manual, not fixed.
+Id: K28, N44. Status: K28 is fixed. N44 is fixed but for the keys of nodes.
 
 Found by: a review, by reading.
 
@@ -21,7 +21,22 @@ Issuing a certificate again does not revoke the old one: that is how one is rene
 **Tests.** `MutualTlsTest.aRevokedHolderIsShutOutBeforeItsCertificateExpiresAndNobodyElseIs` and `aCallerSendsNothingToARevokedNode` were seen to fail without the fix.
 They replace a known bug's test, which expected the issuing alone to shut the old certificate out.
 
-**Cost.** A revoked holder needs a new name. The operator must copy the file to every machine, and a node that lacks it still lets the holder in. Each node logs the list when it changes.
+**Cost.** A revoked holder needs a new name. Each node logs the list when it changes.
 
-**What is left (N44).** Nodes do not pass the list on, as `MutualTlsTest.aNodeTakesNoListOfRevokedHoldersFromAnother` shows. If they took it from each other, one stolen node's certificate could revoke everybody.
-So the list would have to be signed by the authority and numbered, as a CRL is. That was not built.
+## A node that lacked the list let the holder in (N44)
+
+The operator had to copy the file to every machine, and nothing told of one that was missed. We had stated that as a limit, since with a list that nodes pass on, one stolen node's key could revoke everybody. A reading of the manual at `4aec7cd4` listed it as a bug.
+
+**Fix.** Each second a node with TLS trades the names that it knows with one of the nodes that it calls anyway (`RevocationExchange`). So they reach every role, a gateway too, with no coordinator.
+A name that was only heard is believed for two minutes, and only a node that has it in its own file renews that. So there is nothing to store or to number, and a name that is taken out of every file gets in again.
+
+A heard name never shuts out a node. A stolen node's key can thus keep clients out, which it could do anyway by fencing every log, but it cannot keep the operator from replacing it.
+
+**Not built.** A list that the authority has signed would cover nodes too. It needs a new command, and the authority's key at each revocation, which an operator with another's authority does not have.
+
+**Tests.** `MutualTlsTest.aHolderThatOneNodeHasRevokedGetsInAtNoOther` has both directions, and `HeardRevocationsTest` the lapse. The test's earlier form, in which the two nodes had only called each other, was an expected failure before the fix.
+
+**Cost.** One small call a second from each node with TLS. To let a name in again takes two minutes after the last file has lost it.
+
+**What is open.** A node's key must still be revoked in every folder. `MutualTlsTest.aNodeThatOneNodeHasRevokedGetsInAtNoOther` is the expected failure.
+And a node without the file lets a revoked holder in for the first seconds after its start, or after two minutes with no word from any node that has it.

@@ -9,16 +9,16 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 
 /** Every alarm rings at the next step. The simulation is built after this module. */
-final class SteppedTime implements Environment {
+public final class SteppedTime implements Environment {
   private final Duration step;
   private final List<Runnable> alarms = new ArrayList<>();
   private long nanos;
 
-  SteppedTime(Duration step) {
+  public SteppedTime(Duration step) {
     this.step = step;
   }
 
-  void step() {
+  public void step() {
     nanos += step.toNanos();
     List<Runnable> due = List.copyOf(alarms);
     alarms.clear();

@@ -97,19 +97,43 @@ class MutualTlsTest {
     }
   }
 
-  @Test
-  @KnownBug(id = "N44", failsWith = "at the other node")
-  void aHolderThatOneNodeHasRevokedGetsInAtNoOther() throws IOException {
-    Path stolen = authority.issue(new CertificateHolder("alice", ADMIN), List.of(), DAY);
-    Path informed = authority.issue(new CertificateHolder("informed", NODE), List.of(), DAY);
-    Files.writeString(informed.resolve(TlsFiles.REVOKED), "alice\n");
-    try (var other = new GrpcNetwork(Optional.of(read(authority.folderOf(NODE))), Metrics.NONE);
-        var port = other.listen(ANY_PORT, locating())) {
-      assertThat(locate(port.address(), informed)).isEqualTo(Status.Code.OK);
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aHolderThatOneNodeHasRevokedGetsInAtNoOther(boolean theInformedCalls) throws IOException {
+    assertThat(atANodeThatLacksTheList(ADMIN, theInformedCalls)).isEqualTo(Status.Code.UNAVAILABLE);
+  }
 
-      assertThat(locate(port.address(), stolen))
-          .as("at the other node")
-          .isNotEqualTo(Status.Code.OK);
+  @Test
+  @KnownBug(id = "N44", failsWith = "a stolen node's key")
+  void aNodeThatOneNodeHasRevokedGetsInAtNoOther() throws IOException {
+    assertThat(atANodeThatLacksTheList(NODE, true))
+        .as("a stolen node's key")
+        .isEqualTo(Status.Code.UNAVAILABLE);
+  }
+
+  /** What a revoked holder gets there, once another name of that list has been seen to arrive. */
+  private Status.Code atANodeThatLacksTheList(AccessRole role, boolean theInformedCalls)
+      throws IOException {
+    Path stolen = authority.issue(new CertificateHolder("alice", role), List.of(), DAY);
+    Path witness = authority.issue(new CertificateHolder("bob", ADMIN), List.of(), DAY);
+    Path listed = authority.issue(new CertificateHolder("informed", NODE), List.of(), DAY);
+    Files.writeString(listed.resolve(TlsFiles.REVOKED), "alice\nbob\n");
+    try (var informed = network(listed);
+        var itsPort = informed.listen(ANY_PORT, locating());
+        var other = network(authority.folderOf(NODE));
+        var port = other.listen(ANY_PORT, locating())) {
+      assertThat(locate(port.address(), stolen)).as("at first").isEqualTo(Status.Code.OK);
+      GrpcNetwork caller = theInformedCalls ? informed : other;
+      Address called = theInformedCalls ? port.address() : itsPort.address();
+      assertThat(call(caller, called, AdminGrpc.getLocateMethod())).isEqualTo(Status.Code.OK);
+      caller.shareRevocations();
+
+      await()
+          .atMost(Duration.ofMinutes(2))
+          .until(() -> locate(port.address(), witness) != Status.Code.OK);
+
+      assertThat(locate(port.address(), authority.folderOf(ADMIN))).isEqualTo(Status.Code.OK);
+      return locate(port.address(), stolen);
     }
   }
 

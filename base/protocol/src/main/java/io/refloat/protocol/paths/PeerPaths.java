@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -147,6 +148,14 @@ public final class PeerPaths implements AutoCloseable {
   /** It is watched and mended like the first, and stays valid until this is closed. */
   public SecondPath openSecond(Address peer, ChannelFactory itsChannels) {
     return new Second(watched(add(peer, itsChannels)));
+  }
+
+  /** One at random, of those that answered directly when they were last called. */
+  public Optional<Address> anyReachable() {
+    List<PeerPath> able = byAddress.values().stream().filter(PeerPath::mayRelay).toList();
+    return able.isEmpty()
+        ? Optional.empty()
+        : Optional.of(able.get(environment.random().nextInt(able.size())).address);
   }
 
   /** Whether the peer is reached only through another. */

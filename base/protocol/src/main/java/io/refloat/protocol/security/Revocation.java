@@ -7,30 +7,29 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import io.refloat.protocol.fairness.Connections;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Supplier;
+import java.util.function.Predicate;
 
 /** Keeps one process's connections, in and out, free of the holders who have been revoked. */
 final class Revocation {
-  private final Supplier<Set<String>> revoked;
-  private final Map<Channel, String> holders = new ConcurrentHashMap<>();
+  private final Predicate<CertificateHolder> revoked;
+  private final Map<Channel, CertificateHolder> holders = new ConcurrentHashMap<>();
 
-  Revocation(Supplier<Set<String>> revoked) {
+  Revocation(Predicate<CertificateHolder> revoked) {
     this.revoked = revoked;
   }
 
   /** Takes in a connection whose handshake has just succeeded, on its thread. */
   void watch(Channel channel, SslHandler tls) {
     CertificateHolder.peerOf(tls.engine().getSession())
-        .ifPresent(holder -> watch(channel, tls, holder.name()));
+        .ifPresent(holder -> watch(channel, tls, holder));
   }
 
-  private void watch(Channel channel, SslHandler tls, String holder) {
+  private void watch(Channel channel, SslHandler tls, CertificateHolder holder) {
     // Noted before the list is read, so that a list that changes meanwhile cannot miss it.
     holders.put(channel, holder);
     channel.closeFuture().addListener(closed -> holders.remove(channel));
-    if (revoked.get().contains(holder)) {
+    if (revoked.test(holder)) {
       channel.pipeline().addAfter(channel.pipeline().context(tls).name(), null, new Discard());
       Connections.cut(channel);
     }
@@ -40,7 +39,7 @@ final class Revocation {
   void cutTheRevoked() {
     holders.forEach(
         (channel, holder) -> {
-          if (revoked.get().contains(holder)) {
+          if (revoked.test(holder)) {
             Connections.cut(channel);
           }
         });

@@ -10,11 +10,14 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.refloat.environment.Environment;
+import io.refloat.protocol.revocation.RevokedNames;
 import io.refloat.protocol.text.TextLines;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -54,7 +57,8 @@ public final class TlsCredentials {
   private volatile Set<String> revoked;
   private final Map<Part, String> complaints = new EnumMap<>(Part.class);
   private volatile boolean watched;
-  private final Revocation revocation = new Revocation(this::revoked);
+  private final HeardRevocations heard = new HeardRevocations(Environment.system());
+  private final Revocation revocation = new Revocation(this::isShutOut);
 
   private TlsCredentials(Path folder) {
     this.folder = folder.toAbsolutePath();
@@ -177,9 +181,27 @@ public final class TlsCredentials {
     return latest.files.expiry();
   }
 
-  /** The names of the holders who are shut out. */
+  /** The names that this folder's list shuts out. */
   public Set<String> revoked() {
     return revoked;
+  }
+
+  /** No node is shut out on another's word, or one stolen key could part all nodes for good. */
+  private boolean isShutOut(CertificateHolder holder) {
+    return revoked.contains(holder.name())
+        || (holder.role() != AccessRole.NODE && heard.contains(holder.name()));
+  }
+
+  RevokedNames namesToTell() {
+    return heard.besides(revoked);
+  }
+
+  void hear(RevokedNames told, String teller) {
+    List<String> news = heard.hear(told);
+    if (!news.isEmpty()) {
+      log.info("{} says that {} are revoked", teller, TextLines.visible(news.toString()));
+      revocation.cutTheRevoked();
+    }
   }
 
   /** Why TLS is left to the JDK, if it is. That costs a node much more than BoringSSL does. */

@@ -189,6 +189,7 @@ abstract class NodeCommand extends Subcommand {
     start(network, process);
     http.ifPresent(address -> process.own(new HttpPort(address, tls, metrics, process.pages())));
     tls.ifPresent(credentials -> CertificateRenewal.start(credentials, process.environment()));
+    network.shareRevocations();
     if (touchHeap) {
       HeapToucher.start(process.environment(), timeouts.get().lastResort());
     }

@@ -1,0 +1,57 @@
+package io.refloat.protocol.security;
+
+import io.grpc.stub.StreamObserver;
+import io.refloat.environment.Environment;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.Callers;
+import io.refloat.protocol.Network;
+import io.refloat.protocol.revocation.RevocationsGrpc;
+import io.refloat.protocol.revocation.RevokedNames;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/**
+ * Spreads revoked names among nodes of every role, with no coordinator. Each second a node trades
+ * what it knows with one of those that it calls anyway.
+ */
+public final class RevocationExchange extends RevocationsGrpc.RevocationsImplBase {
+  private static final Duration EVERY = Duration.ofSeconds(1);
+
+  private final TlsCredentials own;
+  private volatile boolean stopped;
+
+  public RevocationExchange(TlsCredentials own) {
+    this.own = own;
+  }
+
+  @Override
+  public void exchange(RevokedNames told, StreamObserver<RevokedNames> caller) {
+    own.hear(told, Callers.current().describe());
+    caller.onNext(own.namesToTell());
+    caller.onCompleted();
+  }
+
+  /** Goes on until it is stopped. A call that fails is made up for by the next. */
+  public void keepAsking(Network network, Supplier<Optional<Address>> anyPeer) {
+    if (stopped) {
+      return;
+    }
+    anyPeer.get().ifPresent(peer -> ask(network, peer));
+    Environment.system().after(EVERY, () -> keepAsking(network, anyPeer));
+  }
+
+  private void ask(Network network, Address peer) {
+    network
+        .call(
+            peer,
+            RevocationsGrpc.getExchangeMethod(),
+            own.namesToTell(),
+            HeardRevocations.LOST_ON_THE_WAY)
+        .thenAccept(told -> own.hear(told, peer.toString()));
+  }
+
+  public void stop() {
+    stopped = true;
+  }
+}
