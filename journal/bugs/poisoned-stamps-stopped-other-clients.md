@@ -1,6 +1,6 @@
 # One caller's stamps left other clients unable to write to any table
 
-Id: R3. Status: fixed in part. The rest is stated in the manual, not fixed.
+Id: R3. Status: fixed in part. The rest is open.
 
 Found by: the independent hunt at `0c425d1a`.
 
@@ -47,9 +47,26 @@ The cost is 40 more bytes for each client in each shard. A busy caller may also 
 The log does not say who sent a change, and a checkpoint has one horizon. So others' writes can still end as unknown if the flooded shard is recovered or moved while their replies are lost, and so can a client's first write to it.
 A flood with high stamps also has the shard refuse idempotency tokens that have a `start_time`, since those cannot be stamped anew. Nothing is applied twice. Stop that writer, or with TLS revoke its name.
 
-`DedupTableTest.anOutcomeThatAWriterWithManyIdsPushesOutIsUnknownAndNotNew` has no senders, as a replay has none.
+The expected failure, `DedupTableTest.aWriterWithManyIdsAndHighStampsPushesOutNoOtherClientsOutcome`, has no senders, as a replay has none.
 A cure needs the sender in each edit, and in checkpoints each client's horizon and one for tokens. That was not built. Each smaller change is no better, or worse:
 
 - *Forget the highest stamps first.* The same flood with true stamps does as much harm.
 - *Refuse stamps that are far ahead.* Honest clients whose clocks are wrong would be refused.
 - *Refuse changes while the memory is full of recent outcomes.* The hostile writer would then stop all of the shard's writes.
+
+### An attempt that failed: refuse only the flooder
+
+If a flood never filled the memory, nothing would be forgotten, and no format need change. So we had `admits` refuse a machine that held over a third of a memory that was half full. With a memory of 1 MB:
+
+| case | result |
+|---|---|
+| a flood with high stamps, and then a move | held. The horizon did not rise |
+| the same three times | the third move lost the honest outcome, and left the horizon at 2^61. After a move the flood belongs to nobody, so its sender gets another third |
+| one flood, and the server's budget halves the shard's memory | the horizon was 2^61 |
+| one honest machine with short-lived clients | refused after 1,457 of them |
+| one honest client with one change that does not end | refused after 198,176 more |
+
+So it only puts the harm off, and refuses honest writers where today their oldest outcomes go unmissed. It was taken out again.
+
+The change of format was not tried. It would not be a whole cure either. A client that a shard has never seen, and a token, can only be judged by a horizon that they share with others.
+That could be one for each certificate, but then a retry under another name would be applied twice.
