@@ -140,8 +140,9 @@ final class PeerCalls {
   }
 
   /** gRPC's calls are not safe to share, and another thread may be cancelling this one. */
-  private static <Q> void sendUnlessOver(
+  private <Q> void sendUnlessOver(
       ClientCall<Q, ?> call, Q request, CompletableFuture<?> reply) {
+    noteProgress();
     synchronized (reply) {
       if (!reply.isDone()) {
         call.sendMessage(request);
