@@ -13,6 +13,7 @@ if [[ $(git -C "$root" rev-parse --is-shallow-repository 2>/dev/null) != false ]
   exit $SKIPPED
 fi
 
+export GIT_CEILING_DIRECTORIES=$root/target # or the old build would give this commit as its own
 mkdir -p "$old"
 git -C "$root" archive $LAST_RELEASE | tar -x -C "$old"
 "$old/refloat" --version

@@ -102,6 +102,9 @@ These have the most to teach:
 
 | id | what happened | status |
 |---|---|---|
+| NL1 | [An owner's snapshots passed its limit on space without bound](snapshots-passed-a-limit-on-space.md) | fixed |
+| NL2 | [Through a gateway, one caller's overload was refused to the others](one-callers-ration-hit-the-others.md) | fixed |
+| NC1 | [Drained servers got orphans while a slow one stayed empty](drained-servers-came-before-a-slow-one.md) | fixed |
 | PB2, HB11, AM5 | [A job skipped shards that changed while it was planned](spark-skipped-changing-shards.md) | fixed |
 | PB1, AM2 | [A copy from HBase was compared with itself](copy-compared-refloat-with-itself.md) | fixed |
 | PB5 | [Imported cells had expired on arrival](imported-cells-expired-at-once.md) | fixed |

@@ -16,7 +16,7 @@ Status: fixed.
 It is judged on arrival and again in the step that brings the rows back, so two at once cannot count on the same space. Only what it adds counts: not the table that it replaces, nor a file that a range's table still has.
 Our first form counted such a file twice, and would have refused to undo a small range delete in a table of one large file.
 
-As for a clone, files that only ordinary snapshots have are not in that sum, unless they have made the limit's tables full. Without TLS there are no owners, so anybody's undo works.
+Files that only ordinary snapshots have [joined that sum later](snapshots-passed-a-limit-on-space.md). Without TLS there are no owners, so anybody's undo works.
 
 **Also.** An owner could not run `snapshot export`, whose clone was named `export-ID`. For a caller that is no admin it is now `TABLE.export-ID`, which the owner's pattern covers and its limit on space counts.
 One that owns a single name needs a grant of `TABLE.export-*` too. To let a table's grant cover such clones by itself would have given it tables outside its limit.

@@ -9,6 +9,7 @@ import io.grpc.Status;
 import io.refloat.client.RefloatException.Code;
 import io.refloat.client.RefloatException.Effect;
 import io.refloat.client.ScriptedCluster.Server;
+import io.refloat.protocol.access.OnBehalfOf;
 import io.refloat.protocol.data.Origin;
 import io.refloat.protocol.data.Outcome;
 import io.refloat.protocol.data.Refusal;
@@ -82,6 +83,33 @@ class OverloadTest {
           assertThat(table.get("another kind")).isEmpty();
           driver.sleep(HINT);
           assertThat(table.writeAllAsync(puts(1_000))).allMatch(it -> it.join().applied());
+        });
+  }
+
+  @Test
+  void throughAProxyThatHoldsOnlyForTheCallerWhoWasShed() {
+    Simulation.run(
+        1,
+        simulation -> {
+          var cluster = new ScriptedCluster(simulation);
+          Server server = cluster.addServer();
+          cluster.assign(1, "", "", server);
+          RefloatClient proxy = cluster.connect(ClientOptions.DEFAULT);
+          Table flood =
+              proxy.onBehalfOf(OnBehalfOf.newBuilder().setName("flood").build()).table("t");
+          Table quiet =
+              proxy.onBehalfOf(OnBehalfOf.newBuilder().setName("quiet").build()).table("t");
+          server.onChange = _ -> shed(10);
+          var _ = flood.writeAsync(put("first"));
+          simulation.driver().sleep(ofMillis(100));
+          server.onChange = _ -> APPLIED;
+
+          var ofFlood = flood.writeAllAsync(puts(100));
+          var ofQuiet = quiet.writeAllAsync(puts(100));
+          simulation.driver().sleep(ofMillis(100));
+
+          assertThat(ofFlood).anyMatch(CompletableFuture::isCompletedExceptionally);
+          assertThat(ofQuiet).allMatch(it -> it.state() == CompletableFuture.State.SUCCESS);
         });
   }
 

@@ -1,5 +1,6 @@
 package io.refloat.client.routing;
 
+import io.refloat.protocol.access.OnBehalfOf;
 import io.refloat.protocol.data.Refusal;
 import java.time.Duration;
 import java.util.Map;
@@ -9,11 +10,17 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one overloaded server has said that it wants: a share of the new requests of some kind and
- * table, for a while. The rest are refused on their caller's thread, where that costs least.
+ * What one overloaded server has said that it wants: a share of the new requests of some kind,
+ * caller and table, for a while. The rest are refused on their caller's thread, where that costs
+ * least.
  */
 final class Rations {
-  private record Key(RequestKind kind, String table) {}
+  /** A gateway's callers share its client, and a server sheds each by itself. */
+  private record Key(RequestKind kind, OnBehalfOf caller, String table) {
+    Key(Request request) {
+      this(request.kind, request.laneKey.behalf(), request.table);
+    }
+  }
 
   private record Ration(int perMille, long untilNanos) {}
 
@@ -23,13 +30,13 @@ final class Rations {
   long heard(Request request, Refusal shed, long nowNanos) {
     long until = nowNanos + TimeUnit.MILLISECONDS.toNanos(shed.getRetryAfterMillis());
     rations.values().removeIf(it -> nowNanos - it.untilNanos >= 0);
-    rations.put(new Key(request.kind, request.table), new Ration(shed.getWantedPerMille(), until));
+    rations.put(new Key(request), new Ration(shed.getWantedPerMille(), until));
     return until;
   }
 
   /** Null if the server wants this new request. Otherwise, how long its ration lasts. */
   @Nullable Duration refusalOf(Request request, long nowNanos, RandomGenerator random) {
-    Ration ration = rations.get(new Key(request.kind, request.table));
+    Ration ration = rations.get(new Key(request));
     if (ration == null || nowNanos - ration.untilNanos >= 0) {
       return null;
     }

@@ -54,7 +54,9 @@ final class RulesParser {
       var _ = OperationParser.name("table", name.substring(0, end));
     }
     OperationParser.require(limit.getBytes() >= 0, "that is too much space");
-    OperationParser.require(limit.getFullTablesCount() == 0, "only the cluster says what is full");
+    OperationParser.require(
+        limit.getFullTablesCount() == 0 && limit.getInSnapshots() == 0,
+        "only the cluster says what is full");
   }
 
   private static void check(Grant grant) {

@@ -340,9 +340,9 @@ final class SlowServers {
   }
 
   /**
-   * A slow server is better than none, so it is shunned only while enough others are well. For the
-   * distrusted, those must have shards and keep them: when a whole cluster returns, nobody is to
-   * blame.
+   * A slow server is better than none, so it is shunned only while enough others are well and not
+   * drained. For the distrusted, those must have shards and keep them: when a whole cluster
+   * returns, nobody is to blame.
    */
   private void publish(ClusterState state, List<ServerState> live) {
     List<ServerState> found = live.stream().filter(this::isSlow).toList();
@@ -354,12 +354,12 @@ final class SlowServers {
                 it ->
                     !isSlow(it)
                         && detector.isPresent(it.incarnation())
-                        && !detector.isSuspect(it.incarnation()))
+                        && !detector.isSuspect(it.incarnation())
+                        && !state.directives().isDrained(it.name()))
             .toList();
     long serving =
         well.stream()
             .filter(it -> !isDistrusted(it) && !state.shardsOn(it.incarnation()).isEmpty())
-            .filter(it -> !state.directives().isDrained(it.name()))
             .count();
     slow = well.size() >= FEWEST_PEERS * found.size() ? found : List.of();
     shun(serving >= (long) FEWEST_PEERS * doubtful.size() ? doubtful : slow);

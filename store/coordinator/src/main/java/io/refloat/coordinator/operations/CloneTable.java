@@ -98,7 +98,7 @@ public record CloneTable(String snapshot, String table, CloneOptions options)
         .snapshots()
         .named(snapshot)
         .filter(it -> !undoesItsDrop(it))
-        .flatMap(it -> TableSpace.refusal(state, table, it.totals().storedBytes()))
+        .flatMap(it -> TableSpace.refusalOfClone(state, table, it.totals().storedBytes()))
         .map(why -> new Refusal(Refusal.Kind.INVALID, why));
   }
 

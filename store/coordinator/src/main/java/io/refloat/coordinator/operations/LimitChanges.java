@@ -102,7 +102,11 @@ final class LimitChanges {
       SpaceLimit.Builder changed = limit.toBuilder();
       rules.getSpacesList().stream()
           .filter(it -> it.getTable().equals(limit.getTable()))
-          .forEach(it -> changed.addAllFullTables(it.getFullTablesList()));
+          .forEach(
+              it ->
+                  changed
+                      .addAllFullTables(it.getFullTablesList())
+                      .setInSnapshots(it.getInSnapshots()));
       Optional<SpaceLimit> next = Optional.of(changed.build()).filter(it -> it.getBytes() > 0);
       return rules.toBuilder()
           .clearSpaces()

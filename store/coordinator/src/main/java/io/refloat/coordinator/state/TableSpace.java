@@ -13,7 +13,16 @@ public record TableSpace(ClusterState state, SpaceLimit limit) {
 
   /** Why a table may not be given so many bytes more, if some limit forbids it. */
   public static Optional<String> refusal(ClusterState state, String table, long moreBytes) {
-    return covering(state, table).flatMap(space -> space.refusal(moreBytes).stream()).findFirst();
+    return covering(state, table)
+        .flatMap(space -> space.refusal(moreBytes, space.limit.getInSnapshots()).stream())
+        .findFirst();
+  }
+
+  /** The same for a snapshot's files, which may be among those that only snapshots have. */
+  public static Optional<String> refusalOfClone(ClusterState state, String table, long bytes) {
+    return covering(state, table)
+        .flatMap(space -> space.refusalOfShared(bytes).stream())
+        .findFirst();
   }
 
   /**
@@ -74,7 +83,7 @@ public record TableSpace(ClusterState state, SpaceLimit limit) {
             ? undo.totals().storedBytes() - replaced
             : table.map(it -> bytesLacking(it, undo)).orElse(0L);
     return moreBytes > 0 && bytesInFiles() + bytesInLoads() > replaced
-        ? refusal(moreBytes)
+        ? refusalOfShared(moreBytes)
         : Optional.empty();
   }
 
@@ -88,13 +97,17 @@ public record TableSpace(ClusterState state, SpaceLimit limit) {
     return sizes.values().stream().mapToLong(Long::longValue).sum();
   }
 
-  private Optional<String> refusal(long moreBytes) {
+  private Optional<String> refusalOfShared(long bytes) {
+    return refusal(bytes, Math.max(limit.getInSnapshots() - bytes, 0));
+  }
+
+  private Optional<String> refusal(long moreBytes, long inSnapshots) {
     String named = "its limit of " + limit.getBytes() + " bytes: see 'refloat limit list'";
     if (limit.getFullTablesList().stream()
         .anyMatch(id -> state.findTable(new TableId(id)).isPresent())) {
       return Optional.of("table '" + limit.getTable() + "' is at " + named);
     }
-    return bytesInFiles() + bytesInLoads() + moreBytes > limit.getBytes()
+    return bytesInFiles() + bytesInLoads() + inSnapshots + moreBytes > limit.getBytes()
         ? Optional.of(
             "%d bytes more would take table '%s' past %s"
                 .formatted(moreBytes, limit.getTable(), named))

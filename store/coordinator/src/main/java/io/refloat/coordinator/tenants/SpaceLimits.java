@@ -77,7 +77,7 @@ public final class SpaceLimits {
     List<SpaceUse> uses = uses(state);
     TenantRules.Builder next = state.rules().toBuilder();
     for (int i = 0; i < uses.size(); i++) {
-      next.setSpaces(i, judged(new TableSpace(state, next.getSpaces(i)), totalOf(uses.get(i))));
+      next.setSpaces(i, judged(new TableSpace(state, next.getSpaces(i)), uses.get(i)));
     }
     show(next.getSpacesList(), uses);
     if (!next.getSpacesList().equals(state.rules().getSpacesList())) {
@@ -107,11 +107,15 @@ public final class SpaceLimits {
     return uses;
   }
 
-  private SpaceLimit judged(TableSpace space, long used) {
+  private SpaceLimit judged(TableSpace space, SpaceUse use) {
+    long used = totalOf(use);
     SpaceLimit before = space.limit();
     boolean wasFull = before.getFullTablesCount() > 0;
     boolean isInformed = term.nanos() - informedNanos >= 0 && snapshots.hasTried();
     SpaceLimit.Builder next = before.toBuilder();
+    if (snapshots.hasTried()) {
+      next.setInSnapshots(use.getSnapshots());
+    }
     if (used >= before.getBytes()) {
       next.clearFullTables();
       space.tables().forEach(it -> next.addFullTables(it.id().value()));

@@ -19,6 +19,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.google.protobuf.ByteString;
 import io.refloat.client.Admin;
+import io.refloat.client.BulkLoad;
 import io.refloat.client.ClientOptions;
 import io.refloat.client.Family;
 import io.refloat.client.GrantChange;
@@ -115,6 +116,30 @@ class OwnerShareTest {
                   it -> assertThat(it).contains("limit of 300000 bytes"));
           assertThatThrownBy(() -> a.run(undos.getLast())).hasMessageContaining("have an admin");
           root.run(undos.getLast());
+        });
+  }
+
+  @Test
+  void aSnapshotOfADroppedTableLeavesLessRoomForALoadButCanBeCloned() {
+    PlainCluster.run(
+        cluster -> {
+          Admin a = owner(cluster, "a");
+          root(cluster).run(LimitChange.space("a.*", 300_000));
+          fill(cluster, a, "a.1");
+          a.run(createSnapshot("a.1", "s"));
+          a.run(dropTable("a.1").purging());
+          a.run(withSplits("a.2", List.of()));
+          cluster.sleep(Duration.ofSeconds(15));
+
+          try (BulkLoad load = cluster.client.beginBulkLoad("a.2")) {
+            var value = new byte[200_000];
+            new Random(2).nextBytes(value);
+            load.put(
+                ByteString.copyFromUtf8("0"), "f", ByteString.EMPTY, ByteString.copyFrom(value));
+            assertThatThrownBy(load::commit).hasMessageContaining("limit of 300000 bytes");
+          }
+          cluster.sleep(Duration.ofSeconds(15));
+          a.run(cloneTable("s", "a.3"));
         });
   }
 

@@ -5,6 +5,7 @@ import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.refloat.client.OperationRequest;
 import io.refloat.client.RowChange;
 import io.refloat.client.Table;
 import io.refloat.coordinator.balancing.BalancerSettings;
@@ -79,6 +80,25 @@ class SlowServersTest {
           stutter(cluster, VICTIM, 90, 10);
 
           assertThatNothingMoves(cluster);
+        });
+  }
+
+  @Test
+  void aSlowServerIsAnHeirBeforeADrainedOneIs() {
+    PlainCluster.run(
+        cluster -> {
+          growTo(cluster, 4);
+          begin(cluster);
+          stutter(cluster, VICTIM, 90, 10);
+          cluster.await("it is empty", () -> shardsOn(cluster) == 0);
+          for (String server : List.of("server-2", "server-3")) {
+            cluster.client.admin().run(OperationRequest.drainServer(server));
+          }
+
+          cluster.kill("server-4");
+
+          cluster.simulation.await(
+              "it has them all", ofSeconds(9), () -> shardsOn(cluster) == SHARDS);
         });
   }
 

@@ -1,0 +1,11 @@
+# Drained servers got orphans while a slow one stayed empty (NC1)
+
+An independent test of the core at `482bd396` found it. Of four servers one was slow, two were drained, and the fourth was killed. Its shards waited 10 s, and then went to the drained ones for good.
+
+**Cause.** A slow server is shunned only while enough others are well, and drained ones counted as well. `DrainedServers` then waited for the slow one, which was live, and gave up.
+
+**Fix.** `SlowServers` leaves drained servers out of that count, as it did already for those that it distrusts.
+
+**Cost.** When most quick servers are drained, a slow one gets their shards, and requests to those are slow.
+
+**Test.** `SlowServersTest.aSlowServerIsAnHeirBeforeADrainedOneIs`, in the simulations.
