@@ -6,7 +6,6 @@ import io.refloat.shard.budget.MemoryBudget.Use;
 import io.refloat.shard.budget.MemoryMeter;
 import io.refloat.shard.cells.CellCursor;
 import io.refloat.shard.cells.MergedCursor;
-import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.cells.StoredCell;
 import io.refloat.shard.compaction.CompactionFilter;
 import io.refloat.shard.compaction.CompactionPlan;
@@ -35,7 +34,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
@@ -55,12 +53,11 @@ final class FileMaker {
   private final Queue<StoragePath> abandoned;
   private final long reserveBytes;
 
-  /** Whether a rewrite of the edits up to one may count versions. */
-  private final Predicate<Sequence> mayCount;
+  /** Whether a rewrite may count versions. It is asked once that has chosen its schema. */
+  private final BooleanSupplier mayCount;
 
-  /** For a shard that is being opened, and does not yet know its deletes. */
   FileMaker(ShardContext context, ShardHost host, ShardSchema schema, KeyRange range) {
-    this(context, host, schema, range, new ConcurrentLinkedQueue<>(), 0, _ -> false);
+    this(context, host, schema, range, new ConcurrentLinkedQueue<>(), 0, () -> false);
   }
 
   private FileMaker(
@@ -70,7 +67,7 @@ final class FileMaker {
       KeyRange range,
       Queue<StoragePath> abandoned,
       long reserveBytes,
-      Predicate<Sequence> mayCount) {
+      BooleanSupplier mayCount) {
     this.mayCount = mayCount;
     this.reserveBytes = reserveBytes;
     this.abandoned = abandoned;
@@ -86,15 +83,9 @@ final class FileMaker {
         context, host, schema, range.intersect(part), abandoned, reserveBytes, mayCount);
   }
 
-  FileMaker knowing(EarlierDeletes deletes) {
-    return new FileMaker(
-        context, host, schema, range, abandoned, reserveBytes, deletes::allPrecede);
-  }
-
-  /** Whether a rewrite of these alone could drop the versions that are past their limits. */
-  boolean mayCountVersionsIn(List<SortedFile> files) {
-    return mayCount.test(
-        files.stream().map(SortedFile::newest).reduce(Sequence.FIRST, Sequence::max));
+  /** For a rewrite that may drop versions for their number. No other counts any. */
+  FileMaker countingVersionsIf(BooleanSupplier isSafe) {
+    return new FileMaker(context, host, schema, range, abandoned, reserveBytes, isSafe);
   }
 
   /** For files that may use so much of storage's reserve. That is asked only if room is short. */
@@ -213,8 +204,7 @@ final class FileMaker {
       BooleanSupplier cancelled) {
     var filter = new CompactionFilter(schema.get(), host.agreed(), horizons, reach);
     List<CellCursor> sources = inputs.apply(ReadScope.waiting(meter));
-    if (!mayCount.test(
-        sources.stream().map(CellCursor::newest).reduce(Sequence.FIRST, Sequence::max))) {
+    if (!mayCount.getAsBoolean()) {
       filter.countNoVersions();
     }
     long largestCell = 0;

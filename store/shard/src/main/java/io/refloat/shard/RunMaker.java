@@ -30,6 +30,7 @@ final class RunMaker {
   private final Tiering tiering;
   private final ReadPath contents;
   private final FileMaker files;
+  private final EarlierDeletes deletes;
   private final Lock sealing = new ReentrantLock();
   private final Lock merging = new ReentrantLock();
 
@@ -38,12 +39,18 @@ final class RunMaker {
    */
   private final AtomicBoolean hasNews = new AtomicBoolean();
 
-  RunMaker(ShardContext context, OpenSpec opening, ReadPath contents, FileMaker files) {
+  RunMaker(
+      ShardContext context,
+      OpenSpec opening,
+      ReadPath contents,
+      FileMaker files,
+      EarlierDeletes deletes) {
     this.context = context;
     this.format = context.runFormat(opening.epoch(), opening.range());
     this.tiering = Tiering.of(opening.epoch());
     this.contents = contents;
     this.files = files;
+    this.deletes = deletes;
   }
 
   /** Seals the tables that were frozen with no edit above {@code counter}. */
@@ -121,13 +128,14 @@ final class RunMaker {
       WriteHistory history,
       BooleanSupplier cancelled) {
     Horizons horizons = history.horizons();
+    FileMaker maker = files.countingVersionsIf(deletes.allowCountingThrough(through));
     try (var meter = MemoryMeter.unlimited(context.budget(), Use.FLUSH)) {
       return format.make(
           context.layout(0).forARun(),
           after,
           depth,
           writer ->
-              files.sift(cursors, meter, CompactionScope.UNBROKEN, horizons, writer, cancelled),
+              maker.sift(cursors, meter, CompactionScope.UNBROKEN, horizons, writer, cancelled),
           history.checkpoint(new Sequence(format.epoch().value(), through)));
     }
   }

@@ -90,8 +90,8 @@ public final class Shard {
     writes = new WritePath(context, host, granted.schema(), opening, contents, inFlight, history);
     horizons = writes.horizons();
     barrier = new ReadBarrier(writes, inFlight);
-    FileMaker rewrites = granted.salvage().files().knowing(writes.deletes());
-    runs = new RunMaker(context, opening, contents, rewrites);
+    FileMaker rewrites = granted.salvage().files();
+    runs = new RunMaker(context, opening, contents, rewrites, writes.deletes());
     upkeep = new ShardMaintenance(host, contents, writes, rewrites, opening);
     upkeep.replaced(opening.givenUp(), salvaged);
   }

@@ -124,6 +124,7 @@ final class ShardMaintenance {
     SortedFile file =
         files
             .usingReserve(() -> host.reserveForFlush(freed))
+            .countingVersionsIf(writes.deletes().allowCountingThrough(checkpoint.asOf().counter()))
             .write(cursors, reach, checkpoint, cancelled);
     List<SortedFile> written = ReadView.plus(inherited.spilled(), List.of(file));
     partlySpilled = null;
@@ -265,7 +266,7 @@ final class ShardMaintenance {
   private void compactForGarbage(CompactionPlan plan, BooleanSupplier cancelled, LongConsumer pace)
       throws InterruptedException {
     if (plan.inputs().stream().allMatch(files.garbage()::isAllDead)
-        || files.mayCountVersionsIn(plan.inputs())) {
+        || mayCountVersionsIn(plan.inputs()).getAsBoolean()) {
       compactWhatFits(plan, true, cancelled, pace);
     } else {
       compactAll(cancelled, pace);
@@ -311,7 +312,7 @@ final class ShardMaintenance {
 
   /** Files that are flushed meanwhile may be left out, or it might never end. */
   void compactAll(BooleanSupplier cancelled, LongConsumer pace) throws InterruptedException {
-    if (isOutOfOrder() || !files.mayCountVersionsIn(contents.current().files())) {
+    if (isOutOfOrder() || !mayCountVersionsIn(contents.current().files()).getAsBoolean()) {
       flush(cancelled);
     }
     compacting.lockInterruptibly();
@@ -350,8 +351,9 @@ final class ShardMaintenance {
       CompactionPlan plan, boolean isForGarbage, BooleanSupplier cancelled, LongConsumer pace)
       throws InterruptedException {
     List<FileRef> inputs = plan.inputs().stream().map(SortedFile::ref).toList();
+    FileMaker counting = files.countingVersionsIf(mayCountVersionsIn(plan.inputs()));
     FileMaker maker =
-        isForGarbage ? files.usingReserve(() -> host.reserveForCompaction(inputs)) : files;
+        isForGarbage ? counting.usingReserve(() -> host.reserveForCompaction(inputs)) : counting;
     Garbage garbage = files.garbage();
     boolean takesAll = plan.inputs().containsAll(contents.current().files());
     writes.horizons().raiseToAgreedTime();
@@ -372,6 +374,10 @@ final class ShardMaintenance {
       awaitReadersAndReport();
     }
     return output;
+  }
+
+  private BooleanSupplier mayCountVersionsIn(List<SortedFile> inputs) {
+    return writes.deletes().allowCountingIn(inputs, flushed.through());
   }
 
   /** After a merge, one half's unflushed edits may be earlier than the other half's files. */

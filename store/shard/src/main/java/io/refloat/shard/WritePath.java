@@ -106,7 +106,7 @@ final class WritePath {
     this.history = history;
     this.timestamps = new TimestampPicker(history);
     this.judged = new JudgedChanges(schema, inFlight, lock);
-    this.deletes = new EarlierDeletes(host, epoch, contents, lock);
+    this.deletes = new EarlierDeletes(host, contents, lock);
     this.retryMemoryBytes = history.heapBytes();
     history.clipHorizons(range, host.schema());
     this.horizons =
@@ -325,7 +325,7 @@ final class WritePath {
     boolean putsExpiredCells = horizons.notePuts(builder);
     unflushedTombstones = builder.addTombstonesTo(unflushedTombstones());
     if (builder.sparesOlderVersions()) {
-      deletes.note(nextSequence(), ofTable);
+      deletes.note(nextSequence().counter(), ofTable);
     }
     Outcome.Decided outcome = builder.outcome();
     ChangeId id =

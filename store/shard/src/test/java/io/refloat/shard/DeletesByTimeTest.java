@@ -93,6 +93,61 @@ class DeletesByTimeTest {
     assertThat(owner.read("r")).containsExactly("f:q=kept");
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"DEAD_LOG", "DEAD_RUN"})
+  void andSoItDoesIfTheDeleteIsHandedOverBesideLaterFilesOfOtherRows(Place place)
+      throws InterruptedException {
+    ShardRecord empty = shard.close();
+    HostedShard lower = cluster.open(empty.below(bytes("s")));
+    lower.write("r", putAt("f:q", "kept", 1), putAt("f:q", "deleted", 2));
+    lower.flush();
+    lower.write("r", new Mutation.DeleteNewest(Words.column("f:q")));
+    if (place == Place.DEAD_RUN) {
+      lower.splitAhead();
+    }
+    HostedShard upper = cluster.open(empty.from(bytes("s")));
+    for (int file = 0; file < 11; file++) {
+      upper.write("t", put("g:q", "v"));
+      upper.flush();
+    }
+    HostedShard merged = cluster.open(lower.die().mergeWith(upper.close()));
+
+    cluster.alter(new FamilySpec(1, "f", 1, 0), TestCluster.G);
+    merged.shard().compact(() -> false);
+
+    assertThat(merged.shard().usage().files()).isOne();
+    assertThat(merged.read("r")).containsExactly("f:q=kept");
+  }
+
+  @Test
+  void andIfAnotherDeleteHasTakenItsPlaceSince() throws InterruptedException {
+    var delete = new Mutation.DeleteTimes("f", bytes("q"), new TimeRange(2, 3));
+    cluster.alter(new FamilySpec(1, "f", 5, 0), new FamilySpec(2, "brief", 1, 1_000));
+    shard.write("r", putAt("f:q", "kept", 1), putAt("f:q", "deleted", 2), putAt("f:q", "too", 3));
+    for (int row = 0; row < 200; row++) {
+      shard.write("s" + row, putNoise("brief:" + row, 2_000));
+    }
+    shard.flush();
+    shard.write("r", delete);
+    cluster.alter(new FamilySpec(1, "f", 2, 0), cluster.schema().named("brief"));
+    HostedShard heir = cluster.open(shard.crash());
+    heir.write("r", delete);
+    heir.write("lasting", putNoise("f:q", 100_000)); // so that the older file is compacted alone
+    heir.flush();
+
+    cluster.moveClock(1_000_000);
+    assertThat(heir.shard().needsCompaction()).isTrue();
+    heir.shard().compact(() -> false);
+
+    assertThat(heir.read("r")).containsExactly("f:q=kept");
+  }
+
+  private static Mutation putNoise(String column, int length) {
+    var value = new byte[length];
+    new Random(column.hashCode()).nextBytes(value);
+    return new Mutation.Put(Words.column(column), value, OptionalLong.empty());
+  }
+
   @Test
   void andAFullCompactionStillDropsWhatIsPastIt() throws InterruptedException {
     var large = new byte[100_000];

@@ -4,6 +4,8 @@ import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.file.SortedFile;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** How much of its rows' history a rewrite sees, which decides what it can know to be dead. */
 public enum CompactionScope {
@@ -19,17 +21,22 @@ public enum CompactionScope {
 
   /** The reach of some of a shard's files. Unflushed edits of a row are later than all of those. */
   public static CompactionScope of(List<SortedFile> inputs, List<SortedFile> files) {
-    Sequence oldest = inputs.stream().map(SortedFile::oldest).reduce(Sequence.LAST, Sequence::min);
     Sequence newest = inputs.stream().map(SortedFile::newest).reduce(Sequence.FIRST, Sequence::max);
-    Set<SortedFile> taken = Set.copyOf(inputs);
-    List<SortedFile> notLater =
-        files.stream()
-            .filter(file -> !taken.contains(file) && !newest.isBefore(file.oldest()))
-            .toList();
-    if (notLater.isEmpty()) {
+    Predicate<SortedFile> isLater = file -> newest.isBefore(file.oldest());
+    if (others(inputs, files).allMatch(isLater)) {
       return FROM_THE_START;
     }
-    boolean allEarlier = notLater.stream().allMatch(file -> file.newest().isBefore(oldest));
-    return allEarlier ? UNBROKEN : SCATTERED;
+    return notEarlier(inputs, files).stream().allMatch(isLater) ? UNBROKEN : SCATTERED;
+  }
+
+  /** The other files, but for those that end before the inputs begin. */
+  public static List<SortedFile> notEarlier(List<SortedFile> inputs, List<SortedFile> files) {
+    Sequence oldest = inputs.stream().map(SortedFile::oldest).reduce(Sequence.LAST, Sequence::min);
+    return others(inputs, files).filter(file -> !file.newest().isBefore(oldest)).toList();
+  }
+
+  private static Stream<SortedFile> others(List<SortedFile> inputs, List<SortedFile> files) {
+    Set<SortedFile> taken = Set.copyOf(inputs);
+    return files.stream().filter(file -> !taken.contains(file));
   }
 }
