@@ -118,6 +118,7 @@ Likewise only after finalizing.
 | `CLOSING_CHECKPOINTS` | `Close.may_checkpoint`, `ClosingCheckpoint` and change 71. `ahead/ID/1`, where the id has bit 62 set, and stands in the state for a dead incarnation |
 | `BACKUP_SCHEDULES` | Change 192 and procedure 61, each a `StoredScheduleChange`. The schedules follow the rules in format 19. `clock_millis` in a backup's header |
 | `PAGED_BACKUPS` | `pages` in a backup's manifest, `base` in its header, and `is_page` in an import |
+| `INHERITED_SHIFT` | `added_shift_micros` in the schema of a restored table. Its writers' lags have the cluster's shift plus that |
 | `TABLES_IN_SLICES` | Change 175, and `first_parts` and `clone_extended` in change 170 |
 | `TENANT_RULES` | Change 130, which has `TenantRules` whole, and procedure 33. Format 19 of the coordinator's snapshot, which has them. `table` in a restore's progress. `rates` in reports of usage and their receipts |
 

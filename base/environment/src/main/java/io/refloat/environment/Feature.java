@@ -101,6 +101,9 @@ public enum Feature {
   /** A large table is cloned and removed a slice of its shards at a time. */
   TABLES_IN_SLICES(13),
 
+  /** A restored table's schema says how far the time had stepped where it came from. */
+  INHERITED_SHIFT(13),
+
   // Files, garbage and room
 
   /** A snapshot, and a table that is renewed, keep its least shards and which were emptied. */

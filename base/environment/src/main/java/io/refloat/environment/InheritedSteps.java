@@ -1,5 +1,6 @@
 package io.refloat.environment;
 
+import io.refloat.environment.clock.ClockLimits;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -8,9 +9,11 @@ import java.util.List;
  * cell older there, and must not here.
  *
  * @param all the latest first
+ * @param addedShiftMicros makes this cluster's shift go on from where theirs had come to, so that
+ *     it can be compared with one that the table's files have from there
  */
-public record InheritedSteps(List<Skip> all) {
-  public static final InheritedSteps NONE = new InheritedSteps(List.of());
+public record InheritedSteps(List<Skip> all, long addedShiftMicros) {
+  public static final InheritedSteps NONE = new InheritedSteps(List.of(), 0);
 
   /** The timestamps that one step passed over. */
   public record Skip(long fromMicros, long toMicros) {
@@ -50,7 +53,20 @@ public record InheritedSteps(List<Skip> all) {
       skips.replaceAll(it -> it.without(own));
     }
     skips.removeIf(it -> it.toMicros() <= it.fromMicros());
-    return new InheritedSteps(skips);
+    // A reading may be some seconds old. Too large a shift can only make expiry later.
+    long stepBack = Math.min(here.micros() - there.micros() + ClockLimits.MOST_SKEW_MICROS, 0);
+    long added = shiftAt(there) + stepBack - here.steps().shiftMicros();
+    return new InheritedSteps(skips, Math.max(added, 0));
+  }
+
+  /** The sum of the steps that the table has seen, in whichever cluster it was. */
+  public long shiftAt(ClusterInstant now) {
+    return now.steps().shiftMicros() + addedShiftMicros;
+  }
+
+  /** As a cluster keeps them that does not allow {@link Feature#INHERITED_SHIFT}. */
+  public InheritedSteps withoutShift() {
+    return new InheritedSteps(all, 0);
   }
 
   /** The latest first. */

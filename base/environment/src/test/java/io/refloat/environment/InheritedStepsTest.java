@@ -33,6 +33,25 @@ class InheritedStepsTest {
         .isBetween(0L, SECOND);
   }
 
+  @Test
+  void aTablesShiftGoesOnInEachClusterThatItComesTo() {
+    var abroad = ClusterInstant.at(1_400 * SECOND);
+    var third = new ClusterInstant(1_500 * SECOND, TimeSteps.NONE.after(30 * SECOND));
+
+    InheritedSteps once = InheritedSteps.NONE.carried(BACK, abroad);
+
+    assertThat(once.shiftAt(abroad)).isEqualTo(80 * SECOND);
+    assertThat(once.carried(abroad, third).shiftAt(third)).isEqualTo(80 * SECOND);
+  }
+
+  @Test
+  void butABackupFromTheFutureStepsBack() {
+    var abroad = ClusterInstant.at(BACK.micros() - 60 * SECOND);
+
+    assertThat(InheritedSteps.NONE.carried(BACK, abroad).shiftAt(abroad))
+        .isBetween(20 * SECOND, 30 * SECOND);
+  }
+
   /** The restoring one was off for the first 80 s of 100, and the other for the last 99. */
   @Test
   @KnownBug(id = "BK11", failsWith = "[seconds late] Expecting actual: 179L")

@@ -15,6 +15,7 @@ import io.refloat.protocol.control.ClockReport;
 import io.refloat.protocol.control.StepsOfTime;
 import io.refloat.protocol.control.WitnessRequest;
 import io.refloat.protocol.table.SkippedTime;
+import io.refloat.protocol.table.TableSchema;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -173,10 +174,11 @@ public final class TimeWire {
         .toList();
   }
 
-  public static InheritedSteps decodeInherited(List<SkippedTime> steps) {
+  public static InheritedSteps decodeInherited(TableSchema table) {
     return new InheritedSteps(
-        steps.stream()
+        table.getInheritedStepsList().stream()
             .map(it -> new InheritedSteps.Skip(it.getFromMicros(), it.getToMicros()))
-            .toList());
+            .toList(),
+        table.getAddedShiftMicros());
   }
 }

@@ -166,7 +166,8 @@ record SnapshotImport(TransferContext context, BackupRepository repository, Room
   }
 
   private static SnapshotHead headIn(ClusterState state, SnapshotHead head) {
-    return head.restoredAt(new ClusterInstant(state.time().micros(), state.time().steps()));
+    return head.restoredAt(
+        new ClusterInstant(state.time().micros(), state.time().steps()), state.version().active());
   }
 
   /** A page is one record, and a manifest with none is cut into several. */

@@ -94,7 +94,8 @@ public final class StateWire {
             .setVersion(schema.version())
             .setGranularity(schema.granularity())
             .setHasOwnTokens(schema.hasOwnTokens())
-            .addAllInheritedSteps(TimeWire.encodeInherited(schema.inherited()));
+            .addAllInheritedSteps(TimeWire.encodeInherited(schema.inherited()))
+            .setAddedShiftMicros(schema.inherited().addedShiftMicros());
     if (!settings.equals(TableSettings.NONE)) {
       message.setSettings(SettingsWire.encode(settings));
     }
@@ -127,7 +128,7 @@ public final class StateWire {
         message.getFamiliesList().stream().map(StateWire::family).toList(),
         message.getLastFamilyId(),
         message.getGranularity(),
-        TimeWire.decodeInherited(message.getInheritedStepsList()),
+        TimeWire.decodeInherited(message),
         message.getHasOwnTokens(),
         SettingsWire.decode(message.getSettings()));
   }

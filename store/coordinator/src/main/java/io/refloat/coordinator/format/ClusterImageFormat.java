@@ -290,7 +290,7 @@ final class ClusterImageFormat {
         in.integer(),
         in.granularity(version > WITHOUT_GRANULARITY),
         version > WITHOUT_INHERITED_STEPS
-            ? new InheritedSteps(in.list(_ -> new InheritedSteps.Skip(in.number(), in.number())))
+            ? new InheritedSteps(in.list(_ -> new InheritedSteps.Skip(in.number(), in.number())), 0)
             : InheritedSteps.NONE,
         false,
         TableSettings.NONE);

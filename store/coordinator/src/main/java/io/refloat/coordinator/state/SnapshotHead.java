@@ -3,6 +3,7 @@ package io.refloat.coordinator.state;
 import io.refloat.environment.ClusterInstant;
 import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Feature;
+import io.refloat.environment.InheritedSteps;
 import io.refloat.protocol.admin.SnapshotOrigin;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -46,8 +47,10 @@ public record SnapshotHead(
   }
 
   /** That of a backup, as a cluster whose time is {@code now} takes it in. */
-  public SnapshotHead restoredAt(ClusterInstant now) {
-    TableDescriptor here = schema.inheriting(schema.inherited().carried(takenAt, now));
+  public SnapshotHead restoredAt(ClusterInstant now, ClusterVersion active) {
+    InheritedSteps steps = schema.inherited().carried(takenAt, now);
+    TableDescriptor here =
+        schema.inheriting(active.allows(Feature.INHERITED_SHIFT) ? steps : steps.withoutShift());
     // The schema now has all the steps that this cluster's own do not make up for.
     long micros = Math.min(takenAt.micros(), now.micros());
     var then = new ClusterInstant(micros, now.steps().begunBy(micros));

@@ -68,7 +68,7 @@ public final class ControlWire {
 
   /** A limit on age that is still being raised is taken to have ended at {@code now}. */
   public static Schema decodeSchema(TableSchema table, ClusterInstant now) {
-    InheritedSteps inherited = TimeWire.decodeInherited(table.getInheritedStepsList());
+    InheritedSteps inherited = TimeWire.decodeInherited(table);
     TimestampUnit unit =
         table.getGranularity() == Granularity.ANY_MILLIS
             ? TimestampUnit.MILLIS

@@ -47,7 +47,7 @@ final class SenderLag {
                     rows,
                     now.micros(),
                     micros(),
-                    now.steps().shiftMicros()))
+                    it.inherited().shiftAt(now)))
         .toList();
   }
 

@@ -62,7 +62,7 @@ public record FamilySpec(
     long byCluster = oldestKeptMicros(now);
     long oldest = byCluster;
     for (int i = 0; i < lags.size(); i++) {
-      oldest = Math.min(oldest, lags.get(i).oldestKept(byCluster, now.steps().shiftMicros()));
+      oldest = Math.min(oldest, lags.get(i).oldestKept(byCluster, inherited.shiftAt(now)));
     }
     return unit.atOrAfter(oldest);
   }
@@ -84,7 +84,7 @@ public record FamilySpec(
     long byCluster = oldestKeptMicros(now);
     List<KeyRange> parts = List.of(range);
     for (WriterLag lag : lags) {
-      if (lag.oldestKept(byCluster, now.steps().shiftMicros()) < byCluster) {
+      if (lag.oldestKept(byCluster, inherited.shiftAt(now)) < byCluster) {
         parts = parts.stream().flatMap(it -> it.without(lag.rows())).toList();
       }
     }

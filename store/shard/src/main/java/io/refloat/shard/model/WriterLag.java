@@ -10,7 +10,8 @@ import io.refloat.environment.clock.ClockLimits;
  * @param limitsVersion the family's at the time
  * @param rows a range with all the rows that took them
  * @param untilMicros the cluster's time by which it had taken the last
- * @param shiftMicros the {@linkplain io.refloat.environment.TimeSteps shift} of that time
+ * @param shiftMicros the table's {@linkplain io.refloat.environment.InheritedSteps#shiftAt shift}
+ *     at that time
  */
 public record WriterLag(
     int family,

@@ -376,6 +376,32 @@ class LaggingWritersTest {
   }
 
   @Test
+  void aSlowWritersCellLastsAsLongInAClusterThatHasBeenOffForLess(@TempDir Path backups) {
+    run(
+        Duration.ZERO,
+        source -> {
+          source.restartAfter(ofMinutes(4));
+          source.sleep(ofMinutes(3));
+          putFromBehind(source, List.of("r"), "q");
+          Admin operator = source.machines.client.admin();
+          operator.run(OperationRequest.createBackup("t", "b", backups.toString()));
+        });
+    run(
+        Duration.ZERO,
+        target -> {
+          target.sleep(ofMinutes(8));
+          Admin operator = target.machines.client.admin();
+          operator.run(OperationRequest.dropTable("t"));
+          operator.run(OperationRequest.restoreBackup("b", backups.toString(), "t"));
+          operator.run(limit(LIMIT));
+
+          assertThat(target.machines.client.table("t").get("r")).isPresent();
+          target.sleep(LIMIT);
+          assertThat(target.machines.client.table("t").get("r")).isEmpty();
+        });
+  }
+
+  @Test
   void aSlowWriterHoldsUpTheExpiryOfNoOtherWritersCell() {
     run(
         Duration.ZERO,

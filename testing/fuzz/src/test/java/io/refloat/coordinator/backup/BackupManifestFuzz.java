@@ -12,6 +12,7 @@ import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.Invariants;
 import io.refloat.environment.ClusterInstant;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.fuzz.FuzzTarget;
 import io.refloat.fuzz.Samples;
 import io.refloat.procedure.Codec;
@@ -38,7 +39,8 @@ public final class BackupManifestFuzz implements FuzzTarget {
     var state = new ClusterState();
     Codec<ClusterChange> codec = new ClusterDomain().changeCodec();
     Stream.of(
-            new ClusterChange.SnapshotBegun(restored.head().restoredAt(ClusterInstant.at(100))),
+            new ClusterChange.SnapshotBegun(
+                restored.head().restoredAt(ClusterInstant.at(100), ClusterVersion.NEWEST)),
             new ClusterChange.SnapshotImported(
                 "s", restored.parts().stream().map(SnapshotCodec::decode).toList(), epoch),
             new ClusterChange.SnapshotCloned("s", "t", Optional.of(0L), false),
