@@ -72,7 +72,7 @@ record ReadSet(
       List<ResultCell> newest = newest(change, expiry, isLocked, scope);
       List<ResultCell> selected = List.of();
       if (change.condition() instanceof Condition.OnCells condition) {
-        var plan = new ReadPlan(condition.selection(), expiry);
+        var plan = new ReadPlan(condition.selectionIn(expiry.schema()), expiry);
         selected = cells(change, plan, scope, "the cells that the condition selects are too large");
       }
       return new ReadSet(
@@ -93,7 +93,9 @@ record ReadSet(
     Early readEarly(
         Change change, Expiry expiry, @Nullable Lead lead, long lookAheadBytes, ReadScope scope) {
       Selection selection =
-          change.condition() instanceof Condition.OnCells it ? it.selection() : Selection.NEWEST;
+          change.condition() instanceof Condition.OnCells it
+              ? it.selectionIn(expiry.schema())
+              : Selection.NEWEST;
       if (lookAheadBytes > 0 && FirstCells.isLimited(selection)) {
         var plan = new ReadPlan(selection.withAllCells(), expiry);
         ResultRow row = contents.row(through, change.row(), () -> plan, lookAheadBytes, scope);

@@ -181,7 +181,8 @@ final class ChangeWire {
       ByteString digest = condition.getDigest();
       return new Condition.OnCells(
           selection(condition.getSelection()),
-          cells -> digest.isEmpty() ? !cells.isEmpty() : digest.equals(digestOf(cells)));
+          cells -> digest.isEmpty() ? !cells.isEmpty() : digest.equals(digestOf(cells)),
+          !digest.isEmpty());
     }
     return new Condition.OnValue(
         column(condition.getColumn()),

@@ -360,7 +360,10 @@ public final class EditBuilder {
 
   private NewCell selected(ResultCell cell) {
     var condition = (Condition.OnCells) requireNonNull(change.condition());
-    return stored(cell.convert(condition.selection().unit(), schema.unit()));
+    return stored(
+        condition.seesTimestamps()
+            ? cell.convert(condition.selection().unit(), schema.unit())
+            : cell);
   }
 
   /** A version whose timestamp came with the change. */

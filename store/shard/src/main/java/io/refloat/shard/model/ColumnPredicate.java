@@ -41,6 +41,7 @@ public record ColumnPredicate(
         found ->
             found.isEmpty()
                 ? orMissing
-                : accepts(found.getFirst().value(), 0, found.getFirst().value().length));
+                : accepts(found.getFirst().value(), 0, found.getFirst().value().length),
+        false);
   }
 }

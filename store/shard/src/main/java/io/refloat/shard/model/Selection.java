@@ -97,6 +97,27 @@ public record Selection(
         .convert(unit, schema.unit());
   }
 
+  /** One that selects the same cells, and counts as a table does. It must have no tests. */
+  Selection inUnitOf(Schema schema) {
+    if (unit == schema.unit()) {
+      return this;
+    }
+    TimeRange times = timesIn(schema);
+    return new Selection(
+        families,
+        columns,
+        maxVersions,
+        times.first(),
+        times.last() == Long.MAX_VALUE ? 0 : times.last() + 1,
+        maxColumns,
+        tellPicked,
+        requiredFamilies,
+        qualifiers,
+        filters,
+        schema.unit(),
+        tests);
+  }
+
   /** Whether it would select a family of an {@code earlier} schema that this one has dropped. */
   public boolean selectsDropped(FamilySet earlier, Schema schema) {
     return schema.hasDroppedAnyOf(earlier)
