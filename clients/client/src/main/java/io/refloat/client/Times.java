@@ -31,6 +31,7 @@ public final class Times {
     return range(0, last);
   }
 
+  /** A {@code last} of {@code Long.MAX_VALUE} is an open end, in either unit. */
   public static Times range(long first, long last) {
     if (first < 0 || last < first) {
       throw RefloatException.invalid("not a range of time: " + first + " to " + last);

@@ -18,12 +18,16 @@ public record TimeRange(long first, long last) {
     return first > last;
   }
 
-  /** The timestamps of another unit that lie in it. The highest long stands for no bound. */
+  /**
+   * The timestamps of another unit that lie in it. As the end of a range that has any of those, the
+   * highest long stands for no bound.
+   */
   public TimeRange convert(TimestampUnit from, TimestampUnit to) {
-    return from == to
-        ? this
-        : new TimeRange(
-            to.atOrAfter(from.microsOf(first)),
-            last == Long.MAX_VALUE ? last : to.atOrBefore(from.microsOf(last)));
+    if (from == to) {
+      return this;
+    }
+    var within =
+        new TimeRange(to.atOrAfter(from.microsOf(first)), to.atOrBefore(from.microsOf(last)));
+    return last == Long.MAX_VALUE && !within.isEmpty() ? new TimeRange(within.first, last) : within;
   }
 }
