@@ -37,11 +37,11 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -51,6 +51,9 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class ModelTest {
   private static final int STEPS = 800;
+
+  private static final AtomicInteger seedsSwept = new AtomicInteger();
+  private static final AtomicInteger partialSweeps = new AtomicInteger();
 
   static LongStream seeds() {
     return LongStream.range(0, Long.getLong("refloat.seeds", 150));
@@ -68,36 +71,45 @@ class ModelTest {
     new Trial(new SplittableRandom(seed), true).run();
   }
 
-  @Test
-  void andWhenTheClockGoesBackAfterCellsHaveExpired() throws InterruptedException {
-    for (long seed = 0; seed < 20; seed++) {
-      new Trial(new SplittableRandom(seed), true).runWithStepsBack();
-    }
+  static LongStream twentySeeds() {
+    return LongStream.range(0, 20);
   }
 
-  @Test
-  void andWhenTheClusterIsUpgradedHalfway() throws InterruptedException {
-    for (long seed = 0; seed < 20; seed++) {
-      new Trial(new SplittableRandom(seed), true).runWithAnUpgrade();
-    }
+  @ParameterizedTest
+  @MethodSource("twentySeeds")
+  void andWhenTheClockGoesBackAfterCellsHaveExpired(long seed) throws InterruptedException {
+    new Trial(new SplittableRandom(seed), true).runWithStepsBack();
   }
 
-  @Test
-  void andWhenBlocksAreLaidOutByColumns() throws InterruptedException {
-    for (long seed = 0; seed < Long.getLong("refloat.seeds", 150) / 20; seed++) {
-      new Trial(new SplittableRandom(seed), true, true).run(STEPS / 2);
-    }
+  @ParameterizedTest
+  @MethodSource("twentySeeds")
+  void andWhenTheClusterIsUpgradedHalfway(long seed) throws InterruptedException {
+    new Trial(new SplittableRandom(seed), true).runWithAnUpgrade();
+  }
+
+  static LongStream seedsOfSeries() {
+    return seeds().limit(seeds().count() / 20);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seedsOfSeries")
+  void andWhenBlocksAreLaidOutByColumns(long seed) throws InterruptedException {
+    new Trial(new SplittableRandom(seed), true, true).run(STEPS / 2);
+  }
+
+  static LongStream seedsOfSweeps() {
+    return seeds().limit(seeds().count() / 10);
   }
 
   /** Other runs have hardly a file that a sweep would leave to expire. */
-  @Test
-  void andWhenSweepsLeaveFilesToExpire() throws InterruptedException {
-    int partialSweeps = 0;
-    for (long seed = 0; seed < Long.getLong("refloat.seeds", 150) / 10; seed++) {
-      var trial = new Trial(new SplittableRandom(seed), true, false, Timestamps.MICROS);
-      partialSweeps += trial.runAsTimeSeries();
+  @ParameterizedTest
+  @MethodSource("seedsOfSweeps")
+  void andWhenSweepsLeaveFilesToExpire(long seed) throws InterruptedException {
+    var trial = new Trial(new SplittableRandom(seed), true, false, Timestamps.MICROS);
+    partialSweeps.addAndGet(trial.runAsTimeSeries());
+    if (seedsSwept.incrementAndGet() == seedsOfSweeps().count()) {
+      assertThat(partialSweeps).as("of all seeds").hasValueGreaterThan(20);
     }
-    assertThat(partialSweeps).isGreaterThan(20);
   }
 
   static LongStream fewerSeeds() {
