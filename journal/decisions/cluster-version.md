@@ -114,6 +114,7 @@ Likewise only after finalizing.
 
 | feature | stored or sent |
 |---|---|
+| `OPERATION_CONDITIONS` | Procedure 123: another procedure, its `Conditions`, and whether it ends by enabling its table. `Operation.obstacle` is sent at any version |
 | `USAGE_REPORTS` | Sent only: `Usage.Report` |
 | `CLOSING_CHECKPOINTS` | `Close.may_checkpoint`, `ClosingCheckpoint` and change 71. `ahead/ID/1`, where the id has bit 62 set, and stands in the state for a dead incarnation |
 | `BACKUP_SCHEDULES` | Change 192 and procedure 61, each a `StoredScheduleChange`. The schedules follow the rules in format 19. `clock_millis` in a backup's header |

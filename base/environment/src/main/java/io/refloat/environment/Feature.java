@@ -33,6 +33,9 @@ public enum Feature {
   /** Tables that are disabled or read-only, or have attributes. */
   TABLE_SETTINGS(11),
 
+  /** An operation with conditions on its table, or that ends by enabling it. */
+  OPERATION_CONDITIONS(13),
+
   // Changes, conditions and filters
 
   /** Tombstones that hide a range of time. */

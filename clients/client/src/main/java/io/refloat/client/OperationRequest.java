@@ -8,6 +8,7 @@ import io.refloat.protocol.admin.Automation;
 import io.refloat.protocol.admin.BackupCopy;
 import io.refloat.protocol.admin.BackupScheduleTerms;
 import io.refloat.protocol.admin.CompactTable;
+import io.refloat.protocol.admin.Conditions;
 import io.refloat.protocol.admin.CreateSnapshot;
 import io.refloat.protocol.admin.CreateTable;
 import io.refloat.protocol.admin.DeleteSnapshot;
@@ -446,6 +447,19 @@ public final class OperationRequest {
   public static OperationRequest finalizeUpgrade() {
     return new OperationRequest(
         SubmitRequest.newBuilder().setFinalizeUpgrade(FinalizeUpgrade.getDefaultInstance()));
+  }
+
+  /**
+   * The same alteration, drop, deletion of rows, restore or merge, but rolled back unless its table
+   * meets the conditions when its turn comes.
+   */
+  public OperationRequest onlyIf(Conditions conditions) {
+    return new OperationRequest(message.toBuilder().setConditions(conditions));
+  }
+
+  /** The same deletion of rows, which enables the table as part of the one operation. */
+  public OperationRequest thenEnabling() {
+    return new OperationRequest(message.toBuilder().setThenEnables(true));
   }
 
   /** Rolls back unless it has reached its commit point this long after it was accepted. */

@@ -10,6 +10,7 @@ import io.refloat.coordinator.operations.AlterTable;
 import io.refloat.coordinator.operations.AttachFiles;
 import io.refloat.coordinator.operations.CloneOptions;
 import io.refloat.coordinator.operations.CloneTable;
+import io.refloat.coordinator.operations.Conditional;
 import io.refloat.coordinator.operations.CreateSnapshot;
 import io.refloat.coordinator.operations.DeleteSnapshot;
 import io.refloat.coordinator.operations.DropTable;
@@ -20,9 +21,11 @@ import io.refloat.coordinator.state.RowKey;
 import io.refloat.coordinator.state.RowKeyRange;
 import io.refloat.coordinator.state.Snapshot;
 import io.refloat.coordinator.state.SortedFileRef;
+import io.refloat.coordinator.state.TableState;
 import io.refloat.coordinator.world.World.Edit;
 import io.refloat.procedure.testing.CrashHarness;
 import io.refloat.procedure.testing.CrashHarness.Report;
+import io.refloat.protocol.admin.Conditions;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -149,6 +152,22 @@ class SnapshotCrashTest {
               .noneMatch(it -> doomed.test(it.row()) && scenario.writtenBefore.contains(it));
           assertThat(Stream.of(kept, left, inMemory(scenario, state)).flatMap(List::stream))
               .containsExactlyInAnyOrderElementsOf(acknowledged(scenario));
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CANCEL", "S1_DIES"})
+  void aDeletionThatEnablesItsTableEndsWithBothOrNeither(Trouble trouble) {
+    var deletion = ReplaceRows.delete("t", new RowKeyRange(RowKey.UNBOUNDED, key("g")), true);
+    check(
+        new Conditional(deletion, Conditions.newBuilder().setLeastFamilies(1).build(), true),
+        trouble,
+        scenario -> scenario.world().mayBeDeleted = _ -> true,
+        (scenario, state) -> {
+          TableState table = state.tableNamed("t").orElseThrow();
+          assertThat(editsOf(scenario, state, state.snapshots().forUndo())).isNotEmpty();
+          assertThat(table.schema().version()).as("after one alteration of settings").isEqualTo(3);
+          assertThat(table.isSchemaSpread()).isTrue();
         });
   }
 

@@ -2,6 +2,7 @@ package io.refloat.procedure;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A procedure's steps, in order. The types allow only one shape: steps that each have an undo, then
@@ -31,6 +32,14 @@ public final class Plan<S, C, E> {
   /** Adds a step past the commit point. If it fails it is retried, and shown as stuck. */
   public Plan<S, C, E> then(String name, Action<S, C, E> action) {
     return new Plan<>(plus(stages, new Stage<>(name, action)), undos, forwardOnly);
+  }
+
+  /** The same, after a step that only looks. Not for a plan that only goes forward. */
+  public Plan<S, C, E> after(String name, Action<S, C, E> check) {
+    if (forwardOnly) {
+      throw new IllegalStateException("a plan that only goes forward cannot fail a check");
+    }
+    return new Plan<>(before(new Stage<>(name, check), stages), before(Step::done, undos), false);
   }
 
   /** The number of steps, the commit included. */
@@ -65,6 +74,10 @@ public final class Plan<S, C, E> {
     longer.addAll(list);
     longer.add(last);
     return longer;
+  }
+
+  private static <T> List<T> before(T first, List<T> list) {
+    return Stream.concat(Stream.of(first), list.stream()).toList();
   }
 
   private record Stage<S, C, E>(String name, Action<S, C, E> action) {}

@@ -19,6 +19,14 @@ public interface Procedure<S, C, E> {
   /** The steps. The log refers to them by position, so remembering must not change their order. */
   Plan<S, C, E> plan();
 
+  /**
+   * What is stored when a step remembers {@code next}. One that runs another's steps wraps it
+   * again.
+   */
+  default Procedure<S, C, E> remembering(Procedure<S, C, E> next) {
+    return next;
+  }
+
   /** Whether this and its children go ahead of ordinary work, for locks and for the thread. */
   default boolean urgent() {
     return false;

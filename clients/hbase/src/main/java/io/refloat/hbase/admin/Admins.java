@@ -35,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  *   <li>the interface's default method
  *   <li>a refusal that names it
  * </ol>
+ *
+ * <p>A method that returns {@link Submitted} is waited for. As in HBase, an "Async" method of
+ * {@link Admin} submits on its caller's thread, and leaves only that wait to its future.
  */
 public final class Admins implements InvocationHandler {
   /** To these blocking methods an unknown region is an illegal argument, as programs expect. */
@@ -157,16 +160,28 @@ public final class Admins implements InvocationHandler {
     if (target == null && method.isDefault()) {
       return InvocationHandler.invokeDefault(proxy, method, arguments);
     }
-    Background.Work<@Nullable Object> work =
+    Background.Work<@Nullable Object> begin =
         () -> {
           if (target == null) {
             throw refusalOf(method);
           }
           return inFormOf(method.getReturnType(), target.call(arguments));
         };
+    if (proxy instanceof AsyncAdmin && Future.class.isAssignableFrom(method.getReturnType())) {
+      return Background.run(() -> outcomeOf(begin.call()), callbacks);
+    }
+    Object begun = callNow(begin, method);
     return Future.class.isAssignableFrom(method.getReturnType())
-        ? Background.run(work, callbacks)
-        : callNow(work, method);
+        ? Background.run(() -> outcomeOf(begun), callbacks)
+        : outcomeOf(begun);
+  }
+
+  private static @Nullable Object outcomeOf(@Nullable Object begun) throws IOException {
+    if (begun instanceof Submitted operations) {
+      operations.await();
+      return null;
+    }
+    return begun;
   }
 
   private static @Nullable Object callNow(Background.Work<@Nullable Object> work, Method method)

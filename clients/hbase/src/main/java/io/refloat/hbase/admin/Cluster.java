@@ -1,12 +1,13 @@
 package io.refloat.hbase.admin;
 
 import io.refloat.client.Admin;
-import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatException;
 import io.refloat.client.TableInfo;
 import io.refloat.hbase.call.ClusterLink;
 import io.refloat.hbase.mapping.Failures;
 import io.refloat.hbase.mapping.TableNames;
+import io.refloat.protocol.admin.Conditions;
+import io.refloat.protocol.admin.Operation.Obstacle;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.Optional;
@@ -15,21 +16,25 @@ import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.apache.hadoop.hbase.DoNotRetryIOException;
+import org.apache.hadoop.hbase.TableExistsException;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.TableNotDisabledException;
 import org.apache.hadoop.hbase.TableNotEnabledException;
+import org.apache.hadoop.hbase.TableNotFoundException;
 
 /** The native admin, with HBase's names of tables and HBase's exceptions. */
 record Cluster(ClusterLink link) {
+  static final Conditions IS_DISABLED = Conditions.newBuilder().setDisabled(true).build();
+
   /** For a question that concerns no one table. */
   <T> T ask(Function<Admin, T> question) throws IOException {
     try {
       return question.apply(link.client().admin());
     } catch (RefloatException e) {
-      throw switch (e.code()) {
-        case NOT_FOUND, ALREADY_EXISTS -> new DoNotRetryIOException(e.getMessage(), e);
-        default -> Failures.toHBase(e, TableName.META_TABLE_NAME);
-      };
+      IOException failure = Failures.toHBase(e, TableName.META_TABLE_NAME);
+      throw failure instanceof TableNotFoundException || failure instanceof TableExistsException
+          ? new DoNotRetryIOException(e.getMessage(), e)
+          : failure;
     }
   }
 
@@ -42,8 +47,14 @@ record Cluster(ClusterLink link) {
     }
   }
 
-  void run(TableName table, Function<String, OperationRequest> request) throws IOException {
-    ask(table, (admin, name) -> admin.run(request.apply(name)));
+  Submission on(TableName table) {
+    return new Submission(this, table);
+  }
+
+  /** For a request with {@link #IS_DISABLED}. */
+  Submission onDisabled(TableName table) {
+    return on(table)
+        .explaining(Obstacle.UNMET_CONDITION, message -> new TableNotDisabledException(table));
   }
 
   TableInfo table(TableName table) throws IOException {
@@ -81,12 +92,6 @@ record Cluster(ClusterLink link) {
   void requireEnabled(TableName table) throws IOException {
     if (table(table).settings().disabled()) {
       throw new TableNotEnabledException(table);
-    }
-  }
-
-  void requireDisabled(TableName table) throws IOException {
-    if (!table(table).settings().disabled()) {
-      throw new TableNotDisabledException(table);
     }
   }
 }

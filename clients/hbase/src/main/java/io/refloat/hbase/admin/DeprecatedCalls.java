@@ -77,8 +77,8 @@ final class DeprecatedCalls {
     return descriptors.stream().map(HTableDescriptor::new).toList();
   }
 
-  public void deleteColumn(TableName table, byte[] family) throws IOException {
-    tables.deleteColumnFamily(table, family);
+  public Submitted deleteColumn(TableName table, byte[] family) throws IOException {
+    return tables.deleteColumnFamily(table, family);
   }
 
   /** How many regions have yet to hear of an alteration, which ends only when all have; and all. */

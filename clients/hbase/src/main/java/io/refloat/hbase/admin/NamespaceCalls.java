@@ -2,6 +2,7 @@ package io.refloat.hbase.admin;
 
 import com.google.protobuf.ByteString;
 import io.refloat.client.Admin;
+import io.refloat.client.Cells;
 import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatException;
@@ -49,8 +50,10 @@ final class NamespaceCalls {
   }
 
   public void modifyNamespace(NamespaceDescriptor namespace) throws IOException {
-    getNamespaceDescriptor(namespace.getName());
-    write(rowOf(namespace));
+    if (!write(rowOf(namespace).onlyIfAny(Cells.NEWEST))) {
+      getNamespaceDescriptor(namespace.getName()); // it may exist by its tables alone
+      write(rowOf(namespace));
+    }
   }
 
   public void deleteNamespace(String name) throws IOException {
@@ -62,7 +65,9 @@ final class NamespaceCalls {
       throw new DoNotRetryIOException(
           "Only empty namespaces can be removed. Namespace " + name + " has tables.");
     }
-    write(RowChange.of(name).deleteRow());
+    if (!write(RowChange.of(name).deleteRow().onlyIfAny(Cells.NEWEST))) {
+      throw new NamespaceNotFoundException(name);
+    }
   }
 
   public NamespaceDescriptor getNamespaceDescriptor(String name) throws IOException {

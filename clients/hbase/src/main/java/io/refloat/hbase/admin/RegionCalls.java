@@ -2,7 +2,9 @@ package io.refloat.hbase.admin;
 
 import com.google.protobuf.ByteString;
 import io.refloat.client.OperationRequest;
+import io.refloat.protocol.admin.Conditions;
 import io.refloat.protocol.admin.Operation;
+import io.refloat.protocol.admin.Operation.Obstacle;
 import io.refloat.protocol.admin.ServerStatus;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -45,50 +47,53 @@ final class RegionCalls {
     return new ArrayList<>(locations.stream().map(HRegionLocation::getRegion).toList());
   }
 
-  public void split(TableName table) throws IOException {
+  public Submitted split(TableName table) throws IOException {
     cluster.requireEnabled(table);
-    halve(table, infosOf(regions.of(table)));
+    return halve(table, infosOf(regions.of(table)));
   }
 
-  public void split(TableName table, byte @Nullable [] key) throws IOException {
+  public Submitted split(TableName table, byte @Nullable [] key) throws IOException {
     if (key == null) {
-      split(table);
-    } else {
-      cluster.requireEnabled(table);
-      cluster.run(table, name -> OperationRequest.splitShard(name, ByteString.copyFrom(key)));
+      return split(table);
     }
+    cluster.requireEnabled(table);
+    return cluster
+        .on(table)
+        .submit(name -> OperationRequest.splitShard(name, ByteString.copyFrom(key)));
   }
 
-  public void splitRegion(byte[] region) throws IOException {
-    splitRegion(region, null);
+  public Submitted splitRegion(byte[] region) throws IOException {
+    return splitRegion(region, null);
   }
 
-  public void splitRegion(byte[] name, byte @Nullable [] key) throws IOException {
+  public Submitted splitRegion(byte[] name, byte @Nullable [] key) throws IOException {
     RegionInfo region = regions.named(name);
     if (key == null) {
-      halve(region.getTable(), List.of(region));
-    } else if (region.containsRow(key)) {
-      split(region.getTable(), key);
-    } else {
+      return halve(region.getTable(), List.of(region));
+    }
+    if (!region.containsRow(key)) {
       throw new DoNotRetryIOException(
           "the split key lies outside " + region.getRegionNameAsString());
     }
+    return split(region.getTable(), key);
   }
 
   /** As in HBase, a region with too little in files is flushed, and may stay whole even then. */
-  private void halve(TableName table, List<RegionInfo> whole) throws IOException {
+  private Submitted halve(TableName table, List<RegionInfo> whole) throws IOException {
+    List<Submitted> splits = new ArrayList<>();
     boolean hasFlushed = false;
     for (RegionInfo region : whole) {
       List<ByteString> middle = middleOf(region);
       if (middle.isEmpty() && !hasFlushed) {
-        flush(table);
+        flush(table).await();
         hasFlushed = true;
         middle = middleOf(region);
       }
       for (ByteString key : middle) {
-        split(table, key.toByteArray());
+        splits.add(split(table, key.toByteArray()));
       }
     }
+    return Submitted.allOf(splits);
   }
 
   private List<ByteString> middleOf(RegionInfo region) throws IOException {
@@ -96,16 +101,16 @@ final class RegionCalls {
         region.getTable(), (admin, name) -> admin.cutKeys(name, Regions.startOf(region), 2));
   }
 
-  public void mergeRegions(byte[] first, byte[] second, boolean forcibly) throws IOException {
-    mergeRegions(List.of(first, second), forcibly);
+  public Submitted mergeRegions(byte[] first, byte[] second, boolean forcibly) throws IOException {
+    return mergeRegions(List.of(first, second), forcibly);
   }
 
-  public void mergeRegions(byte[][] names, boolean forcibly) throws IOException {
-    mergeRegions(Arrays.asList(names), forcibly);
+  public Submitted mergeRegions(byte[][] names, boolean forcibly) throws IOException {
+    return mergeRegions(Arrays.asList(names), forcibly);
   }
 
   /** Not even by force can regions overlap here, so they must be neighbours. */
-  public void mergeRegions(List<byte[]> names, boolean forcibly) throws IOException {
+  public Submitted mergeRegions(List<byte[]> names, boolean forcibly) throws IOException {
     if (names.size() < 2) {
       throw new IllegalArgumentException("Can not merge only " + names.size() + " region");
     }
@@ -119,11 +124,26 @@ final class RegionCalls {
         throw new MergeRegionException("only neighbouring regions of one table can be merged");
       }
     }
-    RegionInfo lowest = merged.get(0);
-    for (int i = 1; i < merged.size(); i++) {
-      cluster.run(
-          lowest.getTable(), table -> OperationRequest.mergeShards(table, Regions.startOf(lowest)));
+    // Had another merged the first two meanwhile, they would take a neighbour with them.
+    var unchanged =
+        Conditions.newBuilder()
+            .addShardIds(merged.get(0).getRegionId())
+            .addShardIds(merged.get(1).getRegionId())
+            .build();
+    Submission submission =
+        cluster
+            .on(merged.get(0).getTable())
+            .explaining(Obstacle.UNMET_CONDITION, MergeRegionException::new);
+    List<Submitted> merges = new ArrayList<>();
+    merges.add(submission.submit(table -> withNext(table, merged.get(0)).onlyIf(unchanged)));
+    for (RegionInfo lower : merged.subList(1, merged.size() - 1)) {
+      merges.add(submission.submit(table -> withNext(table, lower)));
     }
+    return Submitted.allOf(merges);
+  }
+
+  private static OperationRequest withNext(String table, RegionInfo region) {
+    return OperationRequest.mergeShards(table, Regions.startOf(region));
   }
 
   /** To the server that has the fewest shards, of those that do not have this one. */
@@ -152,25 +172,27 @@ final class RegionCalls {
   }
 
   private void move(RegionInfo region, ServerStatus target) throws IOException {
-    cluster.run(
-        region.getTable(),
-        table -> OperationRequest.moveShard(table, Regions.startOf(region), target.getName()));
+    cluster
+        .on(region.getTable())
+        .submit(
+            table -> OperationRequest.moveShard(table, Regions.startOf(region), target.getName()))
+        .await();
   }
 
-  public void flush(TableName table) throws IOException {
-    cluster.run(table, OperationRequest::flushTable);
+  public Submitted flush(TableName table) throws IOException {
+    return cluster.on(table).submit(OperationRequest::flushTable);
   }
 
-  public void flush(TableName table, byte[] family) throws IOException {
-    flush(table);
+  public Submitted flush(TableName table, byte[] family) throws IOException {
+    return flush(table);
   }
 
-  public void flush(TableName table, List<byte[]> families) throws IOException {
-    flush(table);
+  public Submitted flush(TableName table, List<byte[]> families) throws IOException {
+    return flush(table);
   }
 
   public void flushRegion(byte[] region) throws IOException {
-    flush(regions.named(region).getTable());
+    flush(regions.named(region).getTable()).await();
   }
 
   public void flushRegion(byte[] region, byte[] family) throws IOException {

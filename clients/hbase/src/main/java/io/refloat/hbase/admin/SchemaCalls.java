@@ -1,5 +1,7 @@
 package io.refloat.hbase.admin;
 
+import static io.refloat.hbase.admin.Cluster.IS_DISABLED;
+
 import com.google.protobuf.ByteString;
 import io.refloat.client.Admin;
 import io.refloat.client.Family;
@@ -7,6 +9,8 @@ import io.refloat.client.FamilyChange;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.ShardInfo;
 import io.refloat.client.TableInfo;
+import io.refloat.protocol.admin.Conditions;
+import io.refloat.protocol.admin.Operation.Obstacle;
 import io.refloat.protocol.table.FamilySchema;
 import io.refloat.protocol.table.Granularity;
 import io.refloat.protocol.table.TableSchema;
@@ -19,6 +23,7 @@ import java.util.function.BiPredicate;
 import java.util.regex.Pattern;
 import org.apache.hadoop.hbase.InvalidFamilyOperationException;
 import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.TableNotEnabledException;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptor;
 import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
@@ -27,6 +32,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Creating, changing, listing and deleting tables. See {@link Admins} for how these are called. */
 final class SchemaCalls {
+  private static final Conditions IS_ENABLED = Conditions.newBuilder().setDisabled(false).build();
+  private static final Conditions HAS_ANOTHER_FAMILY =
+      Conditions.newBuilder().setLeastFamilies(2).build();
+
   private final Cluster cluster;
   private final NamespaceCalls namespaces;
 
@@ -35,21 +44,22 @@ final class SchemaCalls {
     this.namespaces = namespaces;
   }
 
-  public void createTable(TableDescriptor table) throws IOException {
-    create(table, List.of());
+  public Submitted createTable(TableDescriptor table) throws IOException {
+    return create(table, List.of());
   }
 
-  public void createTable(TableDescriptor table, byte @Nullable [][] splitKeys) throws IOException {
+  public Submitted createTable(TableDescriptor table, byte @Nullable [][] splitKeys)
+      throws IOException {
     List<ByteString> keys =
         splitKeys == null ? List.of() : Arrays.stream(splitKeys).map(ByteString::copyFrom).toList();
     if (keys.contains(ByteString.EMPTY) || keys.stream().distinct().count() < keys.size()) {
       throw new IllegalArgumentException("split keys must be unique, and not empty");
     }
-    create(table, keys);
+    return create(table, keys);
   }
 
-  public void createTable(TableDescriptor table, byte[] firstEnd, byte[] lastStart, int regions)
-      throws IOException {
+  public Submitted createTable(
+      TableDescriptor table, byte[] firstEnd, byte[] lastStart, int regions) throws IOException {
     if (regions < 3 || Bytes.compareTo(firstEnd, lastStart) >= 0) {
       throw new IllegalArgumentException(
           "give at least three regions, and a start key below the end key");
@@ -61,24 +71,25 @@ final class SchemaCalls {
     if (keys == null || keys.length != regions - 1) {
       throw new IllegalArgumentException("Unable to split key range into enough regions");
     }
-    createTable(table, keys);
+    return createTable(table, keys);
   }
 
-  private void create(TableDescriptor table, List<ByteString> splitKeys) throws IOException {
+  private Submitted create(TableDescriptor table, List<ByteString> splitKeys) throws IOException {
     List<Family> families = Descriptors.familiesOf(table);
     namespaces.requireFor(table.getTableName());
-    cluster.run(
-        table.getTableName(),
-        name ->
-            OperationRequest.createTable(name, families, splitKeys, Granularity.ANY_MILLIS)
-                .withReadOnly(table.isReadOnly())
-                .withAttributes(Descriptors.attributesOf(table)));
+    return cluster
+        .on(table.getTableName())
+        .submit(
+            name ->
+                OperationRequest.createTable(name, families, splitKeys, Granularity.ANY_MILLIS)
+                    .withReadOnly(table.isReadOnly())
+                    .withAttributes(Descriptors.attributesOf(table)));
   }
 
-  public void cloneTableSchema(TableName source, TableName copy, boolean keepsSplits)
+  public Submitted cloneTableSchema(TableName source, TableName copy, boolean keepsSplits)
       throws IOException {
     List<ShardInfo> shards = keepsSplits ? cluster.ask(source, Admin::shards) : List.of();
-    create(
+    return create(
         TableDescriptorBuilder.copy(copy, getDescriptor(source)),
         shards.stream().skip(1).map(ShardInfo::start).toList());
   }
@@ -87,7 +98,7 @@ final class SchemaCalls {
     return Descriptors.of(table, cluster.table(table));
   }
 
-  public void modifyTable(TableDescriptor table, boolean reopensRegions) throws IOException {
+  public Submitted modifyTable(TableDescriptor table, boolean reopensRegions) throws IOException {
     List<Family> families = Descriptors.familiesOf(table);
     TableSchema seen = cluster.ask(table.getTableName(), Admin::schema);
     List<String> dropped =
@@ -95,81 +106,86 @@ final class SchemaCalls {
             .map(FamilySchema::getName)
             .filter(family -> !table.hasColumnFamily(Bytes.toBytes(family)))
             .toList();
-    cluster.run(
-        table.getTableName(),
-        name ->
-            OperationRequest.alterTable(name, families, dropped)
-                .keepingTo(seen)
-                .withReadOnly(table.isReadOnly())
-                .withAttributes(Descriptors.attributesOf(table))
-                .withAttributes(Descriptors.removing(dropped)));
+    return onFamiliesOf(table.getTableName())
+        .submit(
+            name ->
+                OperationRequest.alterTable(name, families, dropped)
+                    .keepingTo(seen)
+                    .withReadOnly(table.isReadOnly())
+                    .withAttributes(Descriptors.attributesOf(table))
+                    .withAttributes(Descriptors.removing(dropped)));
   }
 
-  public void addColumnFamily(TableName table, ColumnFamilyDescriptor family) throws IOException {
-    requireFamily(cluster.table(table), family.getNameAsString(), false);
-    change(table, FamilyChange.adding(Descriptors.familyOf(family)), family);
-  }
-
-  public void modifyColumnFamily(TableName table, ColumnFamilyDescriptor family)
+  public Submitted addColumnFamily(TableName table, ColumnFamilyDescriptor family)
       throws IOException {
-    requireFamily(cluster.table(table), family.getNameAsString(), true);
-    change(table, FamilyChange.updating(Descriptors.familyOf(family)), family);
+    return change(table, FamilyChange.adding(Descriptors.familyOf(family)), family);
   }
 
-  private void change(TableName table, FamilyChange change, ColumnFamilyDescriptor family)
+  public Submitted modifyColumnFamily(TableName table, ColumnFamilyDescriptor family)
       throws IOException {
-    cluster.run(
-        table,
-        name ->
-            OperationRequest.changeFamilies(name, List.of(change), List.of())
-                .withAttributes(Descriptors.attributesOf(family)));
+    return change(table, FamilyChange.updating(Descriptors.familyOf(family)), family);
   }
 
-  public void deleteColumnFamily(TableName table, byte[] family) throws IOException {
-    TableInfo info = cluster.table(table);
+  private Submitted change(TableName table, FamilyChange change, ColumnFamilyDescriptor family)
+      throws IOException {
+    return onFamiliesOf(table)
+        .submit(
+            name ->
+                OperationRequest.changeFamilies(name, List.of(change), List.of())
+                    .withAttributes(Descriptors.attributesOf(family)));
+  }
+
+  public Submitted deleteColumnFamily(TableName table, byte[] family) throws IOException {
     List<String> dropped = List.of(Bytes.toString(family));
-    requireFamily(info, dropped.get(0), true);
-    if (info.families().size() == 1) {
-      throw new InvalidFamilyOperationException(
-          "Family '"
-              + dropped.get(0)
-              + "' is the only column family in the table, so it cannot be deleted");
-    }
-    cluster.run(
-        table,
-        name ->
-            OperationRequest.alterTable(name, List.of(), dropped)
-                .withAttributes(Descriptors.removing(dropped)));
+    String isLast =
+        "Family '%s' is the only column family in the table, so it cannot be deleted"
+            .formatted(dropped.get(0));
+    return onFamiliesOf(table)
+        .explaining(
+            Obstacle.UNMET_CONDITION, message -> new InvalidFamilyOperationException(isLast))
+        .submit(
+            name ->
+                OperationRequest.alterTable(name, List.of(), dropped)
+                    .withAttributes(Descriptors.removing(dropped))
+                    .onlyIf(HAS_ANOTHER_FAMILY));
   }
 
-  private static void requireFamily(TableInfo table, String family, boolean exists)
-      throws IOException {
-    if (table.families().stream().anyMatch(it -> it.name().equals(family)) != exists) {
-      throw new InvalidFamilyOperationException(
-          "Family '" + family + (exists ? "' does not exist" : "' already exists"));
-    }
+  private Submission onFamiliesOf(TableName table) {
+    return cluster
+        .on(table)
+        .explaining(Obstacle.ALREADY_EXISTS, InvalidFamilyOperationException::new)
+        .explaining(
+            Obstacle.NOT_FOUND,
+            message -> {
+              cluster.table(table); // it may be the table that is missing
+              return new InvalidFamilyOperationException(message);
+            });
   }
 
-  public void disableTable(TableName table) throws IOException {
-    cluster.requireEnabled(table);
-    cluster.run(table, OperationRequest::disableTable);
+  public Submitted disableTable(TableName table) throws IOException {
+    return cluster
+        .on(table)
+        .explaining(Obstacle.UNMET_CONDITION, message -> new TableNotEnabledException(table))
+        .submit(name -> OperationRequest.disableTable(name).onlyIf(IS_ENABLED));
   }
 
-  public void enableTable(TableName table) throws IOException {
-    cluster.requireDisabled(table);
-    cluster.run(table, OperationRequest::enableTable);
+  public Submitted enableTable(TableName table) throws IOException {
+    return cluster
+        .onDisabled(table)
+        .submit(name -> OperationRequest.enableTable(name).onlyIf(IS_DISABLED));
   }
 
-  public void deleteTable(TableName table) throws IOException {
-    cluster.requireDisabled(table);
-    cluster.run(table, OperationRequest::dropTable);
+  public Submitted deleteTable(TableName table) throws IOException {
+    return cluster
+        .onDisabled(table)
+        .submit(name -> OperationRequest.dropTable(name).onlyIf(IS_DISABLED));
   }
 
   /** The shards always stay. The cluster merges those that it has made itself. */
-  public void truncateTable(TableName table, boolean keepsSplits) throws IOException {
-    cluster.requireDisabled(table);
-    cluster.run(table, OperationRequest::truncateTable);
-    cluster.run(table, OperationRequest::enableTable);
+  public Submitted truncateTable(TableName table, boolean keepsSplits) throws IOException {
+    return cluster
+        .onDisabled(table)
+        .submit(name -> OperationRequest.truncateTable(name).onlyIf(IS_DISABLED).thenEnabling());
   }
 
   public boolean tableExists(TableName table) throws IOException {

@@ -3,6 +3,8 @@ package io.refloat.hbase.admin;
 import io.refloat.client.Admin;
 import io.refloat.client.OperationRequest;
 import io.refloat.hbase.mapping.Failures;
+import io.refloat.protocol.admin.Operation;
+import io.refloat.protocol.admin.Operation.Obstacle;
 import io.refloat.protocol.admin.SnapshotOrigin;
 import io.refloat.protocol.admin.SnapshotSummary;
 import java.io.IOException;
@@ -15,7 +17,6 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.apache.hadoop.hbase.TableName;
-import org.apache.hadoop.hbase.TableNotFoundException;
 import org.apache.hadoop.hbase.client.SnapshotDescription;
 import org.apache.hadoop.hbase.client.SnapshotType;
 import org.apache.hadoop.hbase.snapshot.RestoreSnapshotException;
@@ -44,55 +45,61 @@ final class SnapshotCalls {
   }
 
   /** Of whatever type, it has every acknowledged write. */
-  public void snapshot(SnapshotDescription snapshot) throws IOException {
+  public Submitted snapshot(SnapshotDescription snapshot) throws IOException {
     String name = snapshot.getName();
-    if (cluster.ask(admin -> admin.snapshot(name)).isPresent()) {
-      throw new SnapshotExistsException("Snapshot '" + name + "' already exists", snapshot);
-    }
-    try {
-      cluster.table(snapshot.getTableName());
-    } catch (TableNotFoundException e) {
-      throw new SnapshotCreationException(
-          "Table '" + snapshot.getTableName() + "' doesn't exist", snapshot);
-    }
     long ttl = snapshot.getTtl();
-    cluster.run(
-        snapshot.getTableName(),
-        table ->
-            ttl <= 0 || ttl > LONGEST_TTL_SECONDS
-                ? OperationRequest.createSnapshot(table, name)
-                : OperationRequest.createSnapshot(
-                    table, name, Instant.now().plus(ttl, ChronoUnit.SECONDS)));
+    return cluster
+        .on(snapshot.getTableName())
+        .explaining(
+            Obstacle.ALREADY_EXISTS, message -> new SnapshotExistsException(message, snapshot))
+        .explaining(Obstacle.NOT_FOUND, message -> new SnapshotCreationException(message, snapshot))
+        .submit(
+            table ->
+                ttl <= 0 || ttl > LONGEST_TTL_SECONDS
+                    ? OperationRequest.createSnapshot(table, name)
+                    : OperationRequest.createSnapshot(
+                        table, name, Instant.now().plus(ttl, ChronoUnit.SECONDS)));
   }
 
+  /** One that waits for its turn is only an operation so far. */
   public boolean isSnapshotFinished(SnapshotDescription snapshot) throws IOException {
-    return cluster
-            .ask(admin -> admin.snapshot(snapshot.getName()))
-            .orElseThrow(
-                () ->
-                    new UnknownSnapshotException(
-                        "Snapshot '" + snapshot.getName() + "' is not known"))
+    String name = snapshot.getName();
+    Optional<SnapshotSummary> found = cluster.ask(admin -> admin.snapshot(name));
+    if (found.isEmpty()) {
+      if (cluster.ask(admin -> admin.operations(true)).stream().anyMatch(it -> takes(it, name))) {
+        return false;
+      }
+      found = cluster.ask(admin -> admin.snapshot(name));
+    }
+    return found
+            .orElseThrow(() -> new UnknownSnapshotException("Snapshot '" + name + "' is not known"))
             .getState()
         != SnapshotSummary.State.TAKING;
   }
 
-  public void cloneSnapshot(
+  private static boolean takes(Operation operation, String snapshot) {
+    return operation.getKind().equals("create_snapshot")
+        && (operation.getDescription() + ",").contains(" as " + snapshot + ",");
+  }
+
+  public Submitted cloneSnapshot(
       String snapshot, TableName table, boolean restoresAcl, @Nullable String fileTracker)
       throws IOException {
     refuseAcl(restoresAcl);
     if (find(snapshot).isEmpty()) {
-      throw new SnapshotDoesNotExistException(new SnapshotDescription(snapshot));
+      throw missing(snapshot);
     }
     namespaces.requireFor(table);
-    cluster.run(table, name -> OperationRequest.cloneTable(snapshot, name));
+    return ofSnapshot(snapshot, cluster.on(table))
+        .submit(name -> OperationRequest.cloneTable(snapshot, name));
   }
 
-  public void restoreSnapshot(String snapshot) throws IOException {
-    restoreSnapshot(snapshot, false, false);
+  public Submitted restoreSnapshot(String snapshot) throws IOException {
+    return restoreSnapshot(snapshot, false, false);
   }
 
   /** A restore is whole or not at all, so it needs no snapshot to fall back on. */
-  public void restoreSnapshot(String snapshot, boolean takesFailSafe, boolean restoresAcl)
+  public Submitted restoreSnapshot(String snapshot, boolean takesFailSafe, boolean restoresAcl)
       throws IOException {
     refuseAcl(restoresAcl);
     TableName table =
@@ -102,12 +109,18 @@ final class SnapshotCalls {
                     new RestoreSnapshotException(
                         "Unable to find the table name for snapshot=" + snapshot))
             .getTableName();
-    if (cluster.tables().containsKey(table)) {
-      cluster.requireDisabled(table);
-      cluster.run(table, name -> OperationRequest.restoreSnapshot(snapshot));
-    } else {
-      cloneSnapshot(snapshot, table, false, null);
-    }
+    return cluster.tables().containsKey(table)
+        ? ofSnapshot(snapshot, cluster.onDisabled(table))
+            .submit(name -> OperationRequest.restoreSnapshot(snapshot).onlyIf(Cluster.IS_DISABLED))
+        : cloneSnapshot(snapshot, table, false, null);
+  }
+
+  private static Submission ofSnapshot(String snapshot, Submission submission) {
+    return submission.explaining(Obstacle.NOT_FOUND, message -> missing(snapshot));
+  }
+
+  private static IOException missing(String snapshot) {
+    return new SnapshotDoesNotExistException(new SnapshotDescription(snapshot));
   }
 
   private static void refuseAcl(boolean isAsked) throws IOException {
@@ -143,10 +156,10 @@ final class SnapshotCalls {
   }
 
   public void deleteSnapshot(String snapshot) throws IOException {
-    if (find(snapshot).isEmpty()) {
-      throw new SnapshotDoesNotExistException(new SnapshotDescription(snapshot));
-    }
-    cluster.ask(admin -> admin.run(OperationRequest.deleteSnapshot(snapshot)));
+    TableName table = find(snapshot).orElseThrow(() -> missing(snapshot)).getTableName();
+    ofSnapshot(snapshot, cluster.on(table))
+        .submit(name -> OperationRequest.deleteSnapshot(snapshot))
+        .await();
   }
 
   public void deleteSnapshots() throws IOException {

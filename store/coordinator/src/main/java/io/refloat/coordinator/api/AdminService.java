@@ -258,7 +258,7 @@ public final class AdminService {
       return versions.finalization().thenApply(Refusable.class::cast);
     }
     if (!request.hasAbandonLost()) {
-      return CompletableFuture.completedFuture(OperationParser.operation(request));
+      return CompletableFuture.completedFuture(ConditionsParser.operation(request));
     }
     List<String> paths = OperationParser.lostPaths(request);
     boolean areOff = request.getAbandonLost().getServersAreOff();
@@ -391,6 +391,7 @@ public final class AdminService {
           case INVALID -> Status.INVALID_ARGUMENT;
           case NOT_FOUND -> Status.NOT_FOUND;
           case ALREADY_EXISTS -> Status.ALREADY_EXISTS;
+          case UNMET_CONDITION -> Status.FAILED_PRECONDITION;
         };
     return status.withDescription(refusal.message());
   }

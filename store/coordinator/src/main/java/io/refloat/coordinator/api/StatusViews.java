@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
 import io.refloat.coordinator.core.StateWire;
 import io.refloat.coordinator.detection.FailureDetector;
+import io.refloat.coordinator.operations.Refusal;
 import io.refloat.coordinator.placement.ReportedLoads;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.FileTotals;
@@ -156,6 +157,12 @@ final class StatusViews {
             .setSubmittedMicros(status.submittedMicros())
             .setDeadlineMicros(status.deadlineMicros())
             .setEndedMicros(status.endedMicros());
+    Refusal.inReasonInTurn(status.reason())
+        .ifPresent(
+            it ->
+                operation
+                    .setReason(it.message())
+                    .setObstacle(Operation.Obstacle.valueOf(it.kind().name())));
     if (!status.ended()) {
       operation
           .getStepsBuilder()

@@ -7,6 +7,7 @@ import io.refloat.coordinator.operations.AlterTable;
 import io.refloat.coordinator.operations.AttachFiles;
 import io.refloat.coordinator.operations.ChangeRules;
 import io.refloat.coordinator.operations.ChangeSchedule;
+import io.refloat.coordinator.operations.Conditional;
 import io.refloat.coordinator.operations.CreateTable;
 import io.refloat.coordinator.operations.DrainServer;
 import io.refloat.coordinator.operations.DropTable;
@@ -18,6 +19,7 @@ import io.refloat.coordinator.operations.MaintainTable;
 import io.refloat.coordinator.operations.MergeShards;
 import io.refloat.coordinator.operations.MoveShard;
 import io.refloat.coordinator.operations.Operation;
+import io.refloat.coordinator.operations.Refusable;
 import io.refloat.coordinator.operations.SnapshotOperation;
 import io.refloat.coordinator.operations.SplitShard;
 import io.refloat.coordinator.operations.StageFiles;
@@ -31,6 +33,7 @@ import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.VersionRange;
 import io.refloat.procedure.Codec;
 import io.refloat.procedure.Procedure;
+import io.refloat.protocol.admin.Conditions;
 import io.refloat.protocol.table.SettingsChange;
 import io.refloat.protocol.tenants.RulesEdit;
 import java.nio.ByteBuffer;
@@ -41,6 +44,7 @@ import java.util.Optional;
 final class ProcedureCodec implements Codec<Procedure<ClusterState, ClusterChange, Effect>> {
   private static final int CREATE_WITH_SETTINGS = 121;
   private static final int ALTER_WITH_SETTINGS = 122;
+  private static final int CONDITIONAL = 123;
 
   private static final List<Expectation> EXPECTATIONS =
       List.of(Expectation.EITHER, Expectation.PRESENT, Expectation.ABSENT);
@@ -57,6 +61,11 @@ final class ProcedureCodec implements Codec<Procedure<ClusterState, ClusterChang
         out -> {
           switch (procedure) {
             case RecoverServer(var server, var name) -> out.number(1).server(server).text(name);
+            case Conditional(var operation, var conditions, boolean thenEnables) ->
+                out.number(CONDITIONAL)
+                    .bytes(encode(operation))
+                    .bytes(conditions.toByteArray())
+                    .flag(thenEnables);
             case AbandonLost order -> AbandonLostCodec.write(order, out);
             case SnapshotOperation operation -> SnapshotOperationCodec.write(operation, out);
             case ChangeSchedule(var change) ->
@@ -174,6 +183,11 @@ final class ProcedureCodec implements Codec<Procedure<ClusterState, ClusterChang
               in.list(_ -> new AlterTable.Seen(in.number(), in.integer())).stream().findAny(),
               SettingsWire.decode(in.message(SettingsChange.parser())));
       case 4, 170 -> new DropTable(in.text(), tag == 170);
+      case CONDITIONAL ->
+          new Conditional(
+              (Refusable) decode(ByteBuffer.wrap(in.bytes())),
+              in.message(Conditions.parser()),
+              in.flag());
       case 5 -> new HoldTable(in.text());
       case 6 -> new SplitShard(in.text(), in.key());
       case 7 -> new MergeShards(in.text(), in.key());

@@ -62,7 +62,7 @@ public interface Refusable extends Procedure<ClusterState, ClusterChange, Effect
   default Next check(Step<ClusterState, ClusterChange, Effect> step) {
     return refusal(step.state())
         .or(() -> beyondItsShare(step))
-        .map(why -> step.fail(why.message()))
+        .map(why -> step.fail(why.asReasonInTurn()))
         .orElseGet(step::done);
   }
 }

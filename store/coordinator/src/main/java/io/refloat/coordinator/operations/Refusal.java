@@ -13,28 +13,46 @@ public record Refusal(Kind kind, String message) {
   static final String UNDO_IS_LIMITED =
       "what is kept for undo goes after a day, or sooner if it is purged or room is short";
 
+  private static final String ON_ARRIVAL = "refused as ";
+  private static final String IN_TURN = "ruled out as ";
+
   /** What sort of mistake it was. */
   public enum Kind {
     INVALID,
     NOT_FOUND,
-    ALREADY_EXISTS
+    ALREADY_EXISTS,
+    UNMET_CONDITION
   }
 
   /** As it is kept with the operation, so that each copy of the request gets the same answer. */
   public String asReason() {
-    return prefixOf(kind) + message;
+    return prefixOf(ON_ARRIVAL, kind) + message;
   }
 
   /** The inverse of {@link #asReason}. */
   public static Optional<Refusal> inReason(String reason) {
-    return Stream.of(Kind.values())
-        .filter(it -> reason.startsWith(prefixOf(it)))
-        .findFirst()
-        .map(it -> new Refusal(it, reason.substring(prefixOf(it).length())));
+    return parse(ON_ARRIVAL, reason);
   }
 
-  private static String prefixOf(Kind kind) {
-    return "refused as " + kind + ": ";
+  /** As it is kept with an operation that was accepted, and is ruled out when its turn comes. */
+  String asReasonInTurn() {
+    return prefixOf(IN_TURN, kind) + message;
+  }
+
+  /** The inverse of {@link #asReasonInTurn}. */
+  public static Optional<Refusal> inReasonInTurn(String reason) {
+    return parse(IN_TURN, reason);
+  }
+
+  private static Optional<Refusal> parse(String when, String reason) {
+    return Stream.of(Kind.values())
+        .filter(it -> reason.startsWith(prefixOf(when, it)))
+        .findFirst()
+        .map(it -> new Refusal(it, reason.substring(prefixOf(when, it).length())));
+  }
+
+  private static String prefixOf(String when, Kind kind) {
+    return when + kind + ": ";
   }
 
   static Optional<Refusal> when(boolean refused, Kind kind, String message) {

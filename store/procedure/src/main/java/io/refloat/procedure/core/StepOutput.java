@@ -126,7 +126,7 @@ final class StepOutput<S, C, E> implements Step<S, C, E> {
 
   @Override
   public Step<S, C, E> remember(Procedure<S, C, E> procedure) {
-    Definition<S, C, E> next = define(procedure);
+    Definition<S, C, E> next = define(run.definition.procedure().remembering(procedure));
     if (next.plan().size() != run.definition.plan().size()
         || next.plan().commitPosition() != run.definition.plan().commitPosition()) {
       throw new IllegalStateException("a remembered procedure must have the same steps");

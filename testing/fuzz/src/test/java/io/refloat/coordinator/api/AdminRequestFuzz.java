@@ -23,7 +23,7 @@ public final class AdminRequestFuzz implements FuzzTarget {
       var request = SubmitRequest.parseFrom(input);
       OperationParser.token(request, Rights.ALL);
       OperationParser.deadline(request);
-      operation = OperationParser.operation(request);
+      operation = ConditionsParser.operation(request);
     } catch (InvalidProtocolBufferException | IllegalArgumentException _) {
       return;
     }
