@@ -11,12 +11,15 @@ import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.apache.hadoop.hbase.Cell;
 import org.apache.hadoop.hbase.client.AsyncBufferedMutator;
 import org.apache.hadoop.hbase.client.BufferedMutator;
 import org.apache.hadoop.hbase.client.BufferedMutatorParams;
+import org.apache.hadoop.hbase.client.Delete;
 import org.apache.hadoop.hbase.client.Get;
 import org.apache.hadoop.hbase.client.Increment;
 import org.apache.hadoop.hbase.client.Put;
@@ -27,6 +30,8 @@ import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.regionserver.NoSuchColumnFamilyException;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BufferedMutatorTest {
   private final HBaseApiCluster cluster = HBaseApiCluster.shared();
@@ -62,6 +67,68 @@ class BufferedMutatorTest {
       assertThat(Bytes.toInt(row.getValue(F, Q))).isEqualTo(1_950 + i);
       assertThat(Bytes.toLong(row.getValue(G, Q))).isEqualTo(40);
     }
+  }
+
+  @Test
+  void aPutOutlivesADeleteOfItsRowIfAnotherRowIsIncrementedBetweenThem() throws IOException {
+    try (BufferedMutator mutator = cluster.connection.getBufferedMutator(params)) {
+      mutator.mutate(List.of(new Delete(key(1)), new Delete(key(2)), new Delete(key(3))));
+      mutator.mutate(new Put(key(3)).addColumn(F, Q, Q));
+      mutator.mutate(new Increment(key(9)).addColumn(F, Q, 1));
+      mutator.mutate(List.of(good, new Put(key(2)).addColumn(F, Q, 7, Q)));
+    }
+
+    assertThat(table.exists(new Get(key(1)))).isTrue();
+    assertThat(table.exists(new Get(key(2)))).as("with an old timestamp").isFalse();
+    assertThat(table.exists(new Get(key(3)))).as("with nothing between").isFalse();
+  }
+
+  /** As Import writes a raw export: a row's markers, and then the cells beneath them. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 100})
+  void aRawCopyRevivesNothingWhereverTheBufferFills(int mutations) throws IOException {
+    try (BufferedMutator mutator =
+        cluster.connection.getBufferedMutator(params.setMaxMutations(mutations))) {
+      for (int i = 0; i < 6; i++) {
+        mutator.mutate(new Delete(key(i)).addFamily(F, 20));
+        mutator.mutate(new Delete(key(i)).addColumn(G, F, 5).addColumns(G, G, 9));
+        mutator.mutate(new Put(key(i)).addColumn(F, F, 20, Q).addColumn(F, Q, 21, Q));
+        mutator.mutate(new Put(key(i)).addColumn(G, F, 5, Q).addColumn(G, F, 4, Q));
+        mutator.mutate(new Put(key(i)).addColumn(G, G, 8, Q).addColumn(G, Q, 3, Q));
+      }
+    }
+
+    for (int i = 0; i < 6; i++) {
+      assertThat(table.get(new Get(key(i))).rawCells())
+          .extracting(Cell::getTimestamp)
+          .containsExactly(21L, 4L, 3L);
+    }
+  }
+
+  @Test
+  void aDeleteHidesAPutInTheNextPartOfALongBatch() throws Exception {
+    var actions =
+        new ArrayList<Row>(Collections.nCopies(8_191, new Put(key(0)).addColumn(F, Q, 1, Q)));
+    actions.add(new Delete(key(1), 20));
+    actions.add(new Put(key(1)).addColumn(F, Q, 10, Q));
+
+    table.batch(actions, new Object[actions.size()]);
+
+    assertThat(table.exists(new Get(key(1)))).isFalse();
+  }
+
+  @Test
+  void aDeleteThatWasFlushedOrRefusedHidesNoLaterPut() throws IOException {
+    params.setMaxMutations(1).listener((failure, from) -> {});
+    try (BufferedMutator mutator = cluster.connection.getBufferedMutator(params)) {
+      mutator.mutate(new Delete(key(1)).addFamily(F, 20));
+      mutator.flush();
+      mutator.mutate(new Put(key(1)).addColumn(F, Q, 10, Q));
+      mutator.mutate(new Delete(key(2)).addFamily(F, 20).addFamily(toBytes("missing")));
+      mutator.mutate(new Put(key(2)).addColumn(F, Q, 10, Q));
+    }
+
+    assertThat(table.exists(List.of(new Get(key(1)), new Get(key(2))))).containsExactly(true, true);
   }
 
   @Test

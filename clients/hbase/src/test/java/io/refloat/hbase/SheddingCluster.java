@@ -34,6 +34,8 @@ import org.apache.hadoop.hbase.HBaseConfiguration;
  * many items that it is sent, as one does that others flood.
  */
 final class SheddingCluster implements AutoCloseable {
+  static final int LARGE = 10_000;
+
   private static final Refusal SHED =
       Refusal.newBuilder()
           .setReason(Refusal.Reason.OVERLOADED)
@@ -43,6 +45,9 @@ final class SheddingCluster implements AutoCloseable {
           .build();
 
   final AtomicInteger applied = new AtomicInteger();
+
+  /** The answer to each call that has a value of {@link #LARGE} bytes. */
+  final CompletableFuture<WriteReply> answerToLarge = new CompletableFuture<>();
 
   private final AtomicInteger toShed;
   private final GrpcNetwork network = new GrpcNetwork();
@@ -96,6 +101,9 @@ final class SheddingCluster implements AutoCloseable {
   }
 
   private CompletableFuture<WriteReply> write(WriteRequest request) {
+    if (request.getChangesList().stream().anyMatch(it -> it.getSerializedSize() > LARGE)) {
+      return answerToLarge.copy();
+    }
     var reply = WriteReply.newBuilder();
     for (int i = 0; i < request.getChangesCount(); i++) {
       Outcome.Builder outcome = reply.addOutcomesBuilder();

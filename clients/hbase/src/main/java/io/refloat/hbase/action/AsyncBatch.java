@@ -20,23 +20,14 @@ public final class AsyncBatch implements BatchRun.Outcomes {
   public static List<CompletableFuture<Object>> start(
       TableCalls calls, List<? extends Row> actions) {
     var answers = Stream.generate(CompletableFuture<Object>::new).limit(actions.size()).toList();
-    var unused = start(calls, List.copyOf(actions), answers);
-    return answers;
-  }
-
-  /** Completes each answer, and then the result, which never fails. The lists must not change. */
-  public static CompletableFuture<Boolean> start(
-      TableCalls calls, List<? extends Row> actions, List<CompletableFuture<Object>> answers) {
-    var ended = new CompletableFuture<Boolean>();
     Callbacks.whenDone(
-        calls.start(BatchRun.of(actions, new AsyncBatch(calls, answers))),
+        calls.start(BatchRun.of(List.copyOf(actions), new AsyncBatch(calls, answers))),
         (value, failure) -> {
           if (failure != null) {
             answers.forEach(answer -> answer.completeExceptionally(failure));
           }
-          ended.complete(true);
         });
-    return ended;
+    return answers;
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.refloat.hbase.call.Call;
 import io.refloat.hbase.call.Work;
 import io.refloat.hbase.mapping.Failures;
 import io.refloat.hbase.mapping.KeyValues;
+import io.refloat.hbase.write.DeleteMarkers;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -16,7 +17,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.hadoop.hbase.client.Append;
 import org.apache.hadoop.hbase.client.CheckAndMutate;
+import org.apache.hadoop.hbase.client.Delete;
+import org.apache.hadoop.hbase.client.Increment;
 import org.apache.hadoop.hbase.client.Mutation;
 import org.apache.hadoop.hbase.client.Result;
 import org.apache.hadoop.hbase.client.Row;
@@ -45,6 +49,7 @@ public final class BatchRun {
   private final Call call;
   private final List<? extends Row> actions;
   private final Outcomes outcomes;
+  private final DeleteMarkers markers;
   private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
 
   /** Rows whose later actions are not sent, since they could overtake one that may yet happen. */
@@ -53,7 +58,9 @@ public final class BatchRun {
   private final AtomicInteger rowsRunning = new AtomicInteger();
   private int begun;
 
-  private BatchRun(Call call, List<? extends Row> actions, Outcomes outcomes) {
+  private BatchRun(
+      Call call, List<? extends Row> actions, Outcomes outcomes, DeleteMarkers markers) {
+    this.markers = markers;
     this.call = call;
     this.actions = actions;
     this.outcomes = outcomes;
@@ -61,8 +68,14 @@ public final class BatchRun {
 
   /** The list must not change. */
   public static Work<Boolean> of(List<? extends Row> actions, Outcomes outcomes) {
+    return of(actions, outcomes, new DeleteMarkers());
+  }
+
+  /** For one of a series of batches, which share their {@code markers}. */
+  public static Work<Boolean> of(
+      List<? extends Row> actions, Outcomes outcomes, DeleteMarkers markers) {
     return call -> {
-      var run = new BatchRun(call, actions, outcomes);
+      var run = new BatchRun(call, actions, outcomes, markers);
       run.beginPart();
       return run.ended;
     };
@@ -71,16 +84,19 @@ public final class BatchRun {
   private void beginPart() {
     Map<ByteString, RowSteps> rows = new LinkedHashMap<>();
     int until = (int) Math.min(actions.size(), (long) begun + ACTIONS_OF_A_PART);
+    int deltas = 0;
     for (long bytes = 0; begun < until && bytes < BYTES_OF_A_PART; begun++) {
       Row action = actions.get(begun);
       rows.computeIfAbsent(KeyValues.wrap(action.getRow()), it -> new RowSteps())
-          .add(begun, action);
+          .add(begun, markers.applyTo(action), deltas);
+      deltas += action instanceof Increment || action instanceof Append ? 1 : 0;
       bytes += bytesOf(action);
     }
     rowsRunning.set(rows.size());
     if (rows.isEmpty()) {
       ended.complete(true);
     } else {
+      markers.keepOnlyFor(actions.get(begun - 1).getRow());
       call.sendTogether(() -> beginRows(rows));
     }
   }
@@ -152,6 +168,9 @@ public final class BatchRun {
 
   private void succeed(RowSteps.Step step, Object answer) {
     for (RowSteps.Placed member : step.members()) {
+      if (member.action() instanceof Delete delete) {
+        markers.note(delete);
+      }
       outcomes.succeeded(member.index(), answer);
     }
   }

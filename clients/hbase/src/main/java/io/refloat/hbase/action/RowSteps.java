@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.client.Delete;
 import org.apache.hadoop.hbase.client.Get;
 import org.apache.hadoop.hbase.client.Mutation;
@@ -18,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A batch's actions on one row, in the steps that a region would take. It gathers puts and deletes,
- * and applies them at one instant when another kind of write comes, or none. A get does not wait.
+ * and applies them at one instant when another kind of write comes to the row, an increment or
+ * append to any row, or nothing more. A get does not wait.
  */
 final class RowSteps {
   /** An action, and its place in the batch. */
@@ -49,9 +51,16 @@ final class RowSteps {
   private final Deque<Step> steps = new ArrayDeque<>(1);
   private List<Placed> gathered = new ArrayList<>(1);
 
-  void add(int index, Row action) {
+  private int deltasBeforeGathering;
+
+  /** {@code deltasBefore} counts the batch's increments and appends so far, to whatever rows. */
+  void add(int index, Row action, int deltasBefore) {
     var placed = new Placed(index, action);
     if (action instanceof Put || action instanceof Delete) {
+      if (gathered.isEmpty() || (deltasBefore != deltasBeforeGathering && !isDatedPut(action))) {
+        endGathering();
+        deltasBeforeGathering = deltasBefore;
+      }
       gathered.add(placed);
       return;
     }
@@ -79,6 +88,14 @@ final class RowSteps {
     for (int i = members.size() - 1; i >= 0; i--) {
       steps.addFirst(new Step(List.of(members.get(i))));
     }
+  }
+
+  /** In HBase an earlier delete hides such a put by its timestamps, whatever lies between them. */
+  private static boolean isDatedPut(Row action) {
+    return action instanceof Put put
+        && put.getFamilyCellMap().values().stream()
+            .flatMap(List::stream)
+            .allMatch(cell -> cell.getTimestamp() != HConstants.LATEST_TIMESTAMP);
   }
 
   private void endGathering() {

@@ -13,6 +13,7 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.AsyncBufferedMutator;
 import org.apache.hadoop.hbase.client.Mutation;
+import org.jspecify.annotations.Nullable;
 
 /** As in HBase, nothing here waits, so it is for the application to bound what is unanswered. */
 record RefloatAsyncMutator(
@@ -26,12 +27,22 @@ record RefloatAsyncMutator(
       var answer = new CompletableFuture<Object>();
       answers.add(Handover.on(pool, answer, result -> null));
       try {
-        buffer.add(mutation, answer);
+        buffer.add(mutation, failure -> tell(mutation, failure, answer));
       } catch (IOException e) {
         answer.completeExceptionally(e);
       }
     }
     return answers;
+  }
+
+  private void tell(
+      Mutation mutation, @Nullable IOException failure, CompletableFuture<Object> answer) {
+    if (failure == null) {
+      answer.complete(mutation);
+    } else {
+      buffer.noteTold(mutation, failure);
+      answer.completeExceptionally(failure);
+    }
   }
 
   @Override

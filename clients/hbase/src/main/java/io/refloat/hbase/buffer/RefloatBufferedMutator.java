@@ -1,6 +1,5 @@
 package io.refloat.hbase.buffer;
 
-import io.refloat.environment.Callbacks;
 import io.refloat.hbase.action.BlockingBatch;
 import io.refloat.hbase.action.Validation;
 import io.refloat.hbase.call.ClusterLink;
@@ -27,7 +26,7 @@ import org.apache.hadoop.hbase.client.Row;
  * reach the listener in the next call of mutate, flush or close, on its caller's thread.
  */
 public final class RefloatBufferedMutator implements BufferedMutator {
-  private record Failed(Mutation mutation, Throwable failure) {}
+  private record Failed(Mutation mutation, IOException failure) {}
 
   private final WriteBuffer buffer;
   private final Validation validation;
@@ -68,15 +67,13 @@ public final class RefloatBufferedMutator implements BufferedMutator {
   public void mutate(List<? extends Mutation> mutations) throws IOException {
     validation.checkAll(mutations);
     for (Mutation mutation : mutations) {
-      var answer = new CompletableFuture<Object>();
-      Callbacks.whenDone(
-          answer,
-          (value, failure) -> {
+      buffer.add(
+          mutation,
+          failure -> {
             if (failure != null) {
               unreported.add(new Failed(mutation, failure));
             }
           });
-      buffer.add(mutation, answer);
     }
     await(buffer.whenThereIsRoom());
   }
@@ -166,6 +163,7 @@ public final class RefloatBufferedMutator implements BufferedMutator {
     var mutations = new ArrayList<Row>();
     var failures = new ArrayList<Throwable>();
     for (Failed failed = unreported.poll(); failed != null; failed = unreported.poll()) {
+      buffer.noteTold(failed.mutation(), failed.failure());
       mutations.add(failed.mutation());
       failures.add(failed.failure());
     }

@@ -2,8 +2,9 @@ package io.refloat.hbase.buffer;
 
 import com.google.common.util.concurrent.MoreExecutors;
 import io.refloat.environment.Callbacks;
-import io.refloat.hbase.action.AsyncBatch;
 import io.refloat.hbase.call.TableCalls;
+import io.refloat.hbase.write.DeleteMarkers;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -11,29 +12,48 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.apache.hadoop.hbase.DoNotRetryIOException;
 import org.apache.hadoop.hbase.client.Mutation;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gathers mutations into batches. Each batch is sent once the one before it has ended, so a row's
- * mutations keep their order. Safe to share, and no callback runs under its lock.
+ * mutations keep their order, also {@linkplain RowsInDoubt after a failure}. Safe to share, and no
+ * callback runs under its lock.
  */
 final class WriteBuffer {
+  /** Is told once of a mutation's outcome, on any thread, before its batch counts as ended. */
+  interface Listener {
+    /** It must not throw, and must see to it that {@link #noteTold} follows a failure. */
+    void ended(@Nullable IOException failure);
+  }
+
+  record Entry(long number, Mutation mutation, Listener listener) {}
+
   /** Mutations that are sent together. */
   private static final class Batch {
-    final List<Mutation> mutations = new ArrayList<>();
-    final List<CompletableFuture<Object>> answers = new ArrayList<>();
+    final List<Entry> entries = new ArrayList<>();
     final CompletableFuture<Boolean> full = new CompletableFuture<>();
     final CompletableFuture<Boolean> ended = new CompletableFuture<>();
     long bytes;
+
+    /** Those of the batch before, unless the program has flushed since. */
+    DeleteMarkers markers;
+
+    Batch(DeleteMarkers markers) {
+      this.markers = markers;
+    }
   }
 
   /** Keeps the stack flat when batch after batch fails at once. */
   private final Executor sends = MoreExecutors.newSequentialExecutor(Runnable::run);
 
+  private final RowsInDoubt doubts = new RowsInDoubt();
+
   private volatile TableCalls calls;
   private volatile BufferLimits limits;
 
   // Guarded by this.
-  private Batch filling = new Batch();
+  private Batch filling = new Batch(new DeleteMarkers());
+  private long added;
   private CompletableFuture<Boolean> lastEnded = CompletableFuture.completedFuture(true);
   private CompletableFuture<Boolean> allButLastEnded = lastEnded;
   private boolean isClosed;
@@ -59,14 +79,13 @@ final class WriteBuffer {
   void setLimits(BufferLimits limits) {
     this.limits = limits;
     synchronized (this) {
-      if (!filling.mutations.isEmpty()) {
+      if (!filling.entries.isEmpty()) {
         sendInTime(filling);
       }
     }
   }
 
-  /** Completes {@code answer} with the mutation's outcome, before its batch counts as ended. */
-  void add(Mutation mutation, CompletableFuture<Object> answer) throws DoNotRetryIOException {
+  void add(Mutation mutation, Listener listener) throws DoNotRetryIOException {
     Batch batch;
     boolean isFull;
     synchronized (this) {
@@ -74,17 +93,21 @@ final class WriteBuffer {
         throw new DoNotRetryIOException("the mutator is closed");
       }
       batch = filling;
-      batch.mutations.add(mutation);
-      batch.answers.add(answer);
+      batch.entries.add(new Entry(added++, mutation, listener));
       batch.bytes += mutation.heapSize();
-      isFull = batch.bytes >= limits.bytes() || batch.mutations.size() == limits.mutations();
-      if (batch.mutations.size() == 1 && !isFull) {
+      isFull = batch.bytes >= limits.bytes() || batch.entries.size() == limits.mutations();
+      if (batch.entries.size() == 1 && !isFull) {
         sendInTime(batch);
       }
     }
     if (isFull) {
       send(batch);
     }
+  }
+
+  /** The program is about to learn of this failure, so what it adds from now on is its choice. */
+  synchronized void noteTold(Mutation mutation, IOException failure) {
+    doubts.noteTold(mutation, failure, added);
   }
 
   /** Completes when at most one batch is unanswered, of those that have been filled so far. */
@@ -100,6 +123,7 @@ final class WriteBuffer {
     }
     send(batch);
     synchronized (this) {
+      filling.markers = new DeleteMarkers();
       return lastEnded;
     }
   }
@@ -131,10 +155,10 @@ final class WriteBuffer {
   private void send(Batch batch) {
     CompletableFuture<Boolean> turn;
     synchronized (this) {
-      if (batch != filling || batch.mutations.isEmpty()) {
+      if (batch != filling || batch.entries.isEmpty()) {
         return;
       }
-      filling = new Batch();
+      filling = new Batch(batch.markers);
       turn = lastEnded;
       allButLastEnded = lastEnded;
       lastEnded = batch.ended;
@@ -146,7 +170,7 @@ final class WriteBuffer {
             sends.execute(
                 () ->
                     Callbacks.whenDone(
-                        AsyncBatch.start(calls.paced(), batch.mutations, batch.answers),
+                        SentBatch.start(calls.paced(), batch.entries, doubts, batch.markers),
                         (ended, never) -> batch.ended.complete(true))));
   }
 }

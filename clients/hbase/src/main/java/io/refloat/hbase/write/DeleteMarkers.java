@@ -1,0 +1,110 @@
+package io.refloat.hbase.write;
+
+import static org.apache.hadoop.hbase.HConstants.LATEST_TIMESTAMP;
+
+import com.google.protobuf.ByteString;
+import io.refloat.hbase.mapping.KeyValues;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.hadoop.hbase.Cell;
+import org.apache.hadoop.hbase.client.Delete;
+import org.apache.hadoop.hbase.client.Put;
+import org.apache.hadoop.hbase.client.Row;
+
+/**
+ * The deletes, with timestamps of their own, of the row at which a stream of writes was last cut
+ * into batches. They hide that row's puts after the cut, as they hide those before it. A raw copy
+ * of a table depends on that, since it writes a row's markers and then the cells beneath them. Safe
+ * to share.
+ */
+public final class DeleteMarkers {
+  /** A raw copy needs only the latest, since it comes to a row's columns in order. */
+  private static final int MOST_OF_COLUMNS = 1 << 16;
+
+  /** What a marker covers. It has a time only if it is for one version. */
+  private record Scope(Cell.Type type, String family, ByteString qualifier, long time) {
+    static Scope of(Cell.Type type, Cell cell) {
+      boolean isOfVersion = type == Cell.Type.Delete || type == Cell.Type.DeleteFamilyVersion;
+      return new Scope(
+          type,
+          KeyValues.familyOf(cell),
+          isOfColumn(type) ? KeyValues.qualifierOf(cell) : ByteString.EMPTY,
+          isOfVersion ? cell.getTimestamp() : 0);
+    }
+  }
+
+  private static final List<Cell.Type> TYPES =
+      List.of(
+          Cell.Type.DeleteFamily,
+          Cell.Type.DeleteFamilyVersion,
+          Cell.Type.DeleteColumn,
+          Cell.Type.Delete);
+
+  // The latest time that each hides.
+  private long ofRow = -1;
+  private final Map<Scope, Long> ofFamilies = new HashMap<>();
+  private final Map<Scope, Long> ofColumns = new LinkedHashMap<>();
+
+  private byte[] row = {};
+
+  /** Forgets all, unless they are of this row. */
+  public synchronized void keepOnlyFor(byte[] next) {
+    if (!Arrays.equals(row, next)) {
+      row = next;
+      ofRow = -1;
+      ofFamilies.clear();
+      ofColumns.clear();
+    }
+  }
+
+  /** For one that has been applied. */
+  public synchronized void note(Delete delete) {
+    if (!Arrays.equals(row, delete.getRow())) {
+      return;
+    }
+    if (delete.isEmpty() && delete.getTimestamp() != LATEST_TIMESTAMP) {
+      ofRow = Math.max(ofRow, delete.getTimestamp());
+    }
+    delete.getFamilyCellMap().values().stream()
+        .flatMap(List::stream)
+        .filter(marker -> marker.getTimestamp() != LATEST_TIMESTAMP)
+        .forEach(this::note);
+  }
+
+  /** The action, or a copy of a put without the cells that are hidden. */
+  public synchronized Row applyTo(Row action) {
+    boolean hasNone = ofRow < 0 && ofFamilies.isEmpty() && ofColumns.isEmpty();
+    if (hasNone || !(action instanceof Put put) || !Arrays.equals(row, put.getRow())) {
+      return action;
+    }
+    var left = new Put(put);
+    left.getFamilyCellMap().values().forEach(family -> family.removeIf(this::hides));
+    return left;
+  }
+
+  private void note(Cell marker) {
+    markersOf(marker.getType())
+        .merge(Scope.of(marker.getType(), marker), marker.getTimestamp(), Math::max);
+    if (ofColumns.size() > MOST_OF_COLUMNS) {
+      ofColumns.remove(ofColumns.keySet().iterator().next());
+    }
+  }
+
+  private boolean hides(Cell cell) {
+    long time = cell.getTimestamp();
+    return time <= ofRow
+        || TYPES.stream()
+            .anyMatch(type -> time <= markersOf(type).getOrDefault(Scope.of(type, cell), -1L));
+  }
+
+  private Map<Scope, Long> markersOf(Cell.Type type) {
+    return isOfColumn(type) ? ofColumns : ofFamilies;
+  }
+
+  private static boolean isOfColumn(Cell.Type type) {
+    return type == Cell.Type.Delete || type == Cell.Type.DeleteColumn;
+  }
+}
