@@ -118,6 +118,7 @@ final class FamilyCursor {
   }
 
   /** Versions are counted after the filter. Returns whether the family has reached its limit. */
+  @SuppressWarnings("ReferenceEquality") // a filter's own cell is copied, as HBase's wire would
   private boolean include(Cell cell, List<Cell> passed) throws IOException {
     versions = isInColumnOf(lastIncluded, cell) ? versions + 1 : 1;
     lastIncluded = cell;
@@ -130,7 +131,7 @@ final class FamilyCursor {
     if (returned <= 0) {
       return false;
     }
-    passed.add(transformed);
+    passed.add(transformed == cell ? cell : new KeyValue(transformed));
     int limit = scan.getMaxResultsPerColumnFamily();
     return limit >= 0 && returned >= limit;
   }

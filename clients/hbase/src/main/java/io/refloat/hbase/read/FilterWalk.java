@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import org.apache.hadoop.hbase.Cell;
 import org.apache.hadoop.hbase.CellComparator;
 import org.apache.hadoop.hbase.CellUtil;
+import org.apache.hadoop.hbase.KeyValue;
 import org.apache.hadoop.hbase.client.Scan;
 import org.apache.hadoop.hbase.filter.Filter;
 import org.apache.hadoop.hbase.filter.FilterList;
@@ -120,6 +121,7 @@ final class FilterWalk {
     boolean hadCells = !passed.isEmpty();
     if (filter.hasFilterRow()) {
       filter.filterRowCells(passed);
+      passed.replaceAll(cell -> cell instanceof KeyValue ? cell : new KeyValue(cell));
     }
     boolean isVetoed = !passed.isEmpty() && filter.filterRow();
     if (isVetoed || !hadCells) {
