@@ -44,6 +44,15 @@ record CutRow(
     return new CutRow(piece.key(), reply.getCut(), last, columns, pieces, bytes);
   }
 
+  /** For reading it again. */
+  static CutRow atStartOf(ByteString key) {
+    return new CutRow(key, RowPosition.getDefaultInstance(), null, 0, List.of(), 0);
+  }
+
+  boolean isAtItsStart() {
+    return after.equals(RowPosition.getDefaultInstance());
+  }
+
   /** How many have come whole. One that is cut is counted with the piece that ends it. */
   int columns() {
     return begunColumns - (after.hasTimestampMicros() && !after.getNoneReturned() ? 1 : 0);

@@ -63,6 +63,11 @@ final class PageFetch {
     return new PageFetch(source, other, cursor);
   }
 
+  /** The same, for {@link Scanner#withEachRowAtOneInstant}. */
+  PageFetch keepingInstants() {
+    return new PageFetch(source, afterNoRows, cursor.keepingInstants());
+  }
+
   /** The future is the caller's own, so completing or cancelling it does nothing to the fetch. */
   CompletableFuture<Page> offer() {
     return RefloatException.translating(

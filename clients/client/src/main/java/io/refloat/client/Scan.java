@@ -83,9 +83,9 @@ public record Scan(
   /**
    * A row that is too large for one reply, or takes long to filter, comes as several {@link Row}s
    * with the same key, as of the first while the server can do that. If the row changes and its
-   * shard then moves or is compacted, <em>the rest is read at a later instant</em>. Without this it
-   * comes whole and as of one instant, or ends the scan with {@code ROW_TOO_LARGE} if it has over
-   * 256 MB.
+   * shard then moves or is compacted, <em>the rest is read at a later instant</em>, unless {@link
+   * Scanner#withEachRowAtOneInstant} is used. Without this it comes whole and as of one instant, or
+   * ends the scan with {@code ROW_TOO_LARGE} if it has over 256 MB.
    */
   public Scan inPieces() {
     return new Scan(start, end, cells, maxRows, true, reversed, keys);

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param position the start of what is left, or in a reversed scan its end; null at the end
  * @param cut the row that has been fetched in part
  * @param failedTries how often the row at the position changed while it was fetched
+ * @param returned of the row at the position; null unless a row's pieces must be of one instant
  */
 record ScanCursor(
     Scan scan,
@@ -21,7 +22,8 @@ record ScanCursor(
     long rowsLeft,
     @Nullable CutRow cut,
     int failedTries,
-    boolean followsShortPage) {
+    boolean followsShortPage,
+    @Nullable ReturnedCells returned) {
   private static final int MAX_PAGE_ROWS = 10_000;
   private static final int SHORT_PAGE_BYTES = 64 << 10;
   private static final int SHORT_PAGE_ROWS = 2_048;
@@ -39,7 +41,19 @@ record ScanCursor(
 
   static ScanCursor atStartOf(Scan scan) {
     ByteString first = firstWanted(scan, new RowRange(scan.start(), scan.end()));
-    return new ScanCursor(scan, first, scan.maxRows(), null, 0, false);
+    return new ScanCursor(scan, first, scan.maxRows(), null, 0, false, null);
+  }
+
+  /** Not amid a row. */
+  ScanCursor keepingInstants() {
+    return new ScanCursor(
+        scan,
+        position,
+        rowsLeft,
+        cut,
+        failedTries,
+        followsShortPage,
+        scan.pieces() ? ReturnedCells.NONE : null);
   }
 
   boolean isInARow() {
@@ -52,7 +66,7 @@ record ScanCursor(
 
   /** Without the pieces that it has. */
   ScanCursor beforeItsRow() {
-    return new ScanCursor(scan, position, rowsLeft, null, 0, followsShortPage);
+    return new ScanCursor(scan, position, rowsLeft, null, 0, followsShortPage, returned);
   }
 
   /** Not at the end. */
@@ -68,7 +82,9 @@ record ScanCursor(
       askForRows(request, scan.keys().nextIn(left, scan.reversed()));
     } else {
       request.getRangeBuilder().setStart(cut.key()).setEnd(Scan.keyAfter(cut.key()));
-      request.setAfter(cut.after());
+      if (!cut.isAtItsStart()) {
+        request.setAfter(cut.after());
+      }
       if (maxColumns() > 0) {
         request.getSelectionBuilder().setMaxColumns(maxColumns() - cut.columns());
       }
@@ -110,17 +126,30 @@ record ScanCursor(
   }
 
   private ScanCursor afterItsRowChanged(ScanReply reply, PieceListener listener) {
+    if (returned != null && cut != null) {
+      if (failedTries + 1 >= MAX_TRIES_AT_A_ROW) {
+        throw ReturnedCells.torn(cut.key(), "kept changing or moving while it was read");
+      }
+      return new ScanCursor(
+          scan,
+          position,
+          rowsLeft,
+          CutRow.atStartOf(cut.key()),
+          failedTries + 1,
+          isShort(reply),
+          returned.readingAgain());
+    }
     // Pieces that have been handed out must not come again.
     if (scan.pieces()) {
       CutRow rest = cut == null ? null : cut.atAnyInstant();
-      return new ScanCursor(scan, position, rowsLeft, rest, failedTries, isShort(reply));
+      return new ScanCursor(scan, position, rowsLeft, rest, failedTries, isShort(reply), returned);
     }
     listener.onDropped().run();
     if (failedTries + 1 == MAX_TRIES_AT_A_ROW) {
       ByteString key = cut == null ? Objects.requireNonNull(position) : cut.key();
       throw tooLarge(key, "is large, and kept changing while it was read");
     }
-    return new ScanCursor(scan, position, rowsLeft, null, failedTries + 1, isShort(reply));
+    return new ScanCursor(scan, position, rowsLeft, null, failedTries + 1, isShort(reply), null);
   }
 
   /** A row that is cut has its replies to itself. */
@@ -135,23 +164,41 @@ record ScanCursor(
       throw tooLarge(piece.key(), "has over " + (MAX_ROW_BYTES >> 20) + " MB");
     }
     ByteString keyAfter = Scan.keyAfter(piece.key());
-    if (reply.hasCut() && (maxColumns() <= 0 || row.columns() < maxColumns())) {
+    boolean goesOn = reply.hasCut() && (maxColumns() <= 0 || row.columns() < maxColumns());
+    ReturnedCells next = returned == null ? null : returned.after(piece, !goesOn);
+    List<Row> pieces = scan.pieces() ? newIn(rows) : List.of();
+    if (goesOn) {
       ByteString atRow = scan.reversed() ? keyAfter : piece.key();
+      int tries = pieces.isEmpty() ? failedTries : 0;
       return new Step(
-          scan.pieces() ? rows : List.of(),
-          new ScanCursor(scan, atRow, rowsLeft, row, failedTries, isShort(reply)));
+          pieces, new ScanCursor(scan, atRow, rowsLeft, row, tries, isShort(reply), next));
     }
     boolean hasCells = row.last() != null;
     return new Step(
-        scan.pieces() || !hasCells ? rows : List.of(row.whole()),
+        scan.pieces() ? pieces : hasCells ? List.of(row.whole()) : rows,
         passing(hasCells ? 1 : 0, scan.reversed() ? piece.key() : keyAfter, reply));
+  }
+
+  private List<Row> newIn(List<Row> piece) {
+    if (returned == null || piece.isEmpty()) {
+      return piece;
+    }
+    List<Cell> cells = returned.newIn(piece.get(0));
+    return cells.isEmpty() ? List.of() : List.of(new Row(piece.get(0).key(), cells));
   }
 
   /** The empty key is the table's far end, in either direction. */
   private ScanCursor passing(int rows, ByteString next, ScanReply reply) {
     ByteString first =
         rowsLeft == rows || next.isEmpty() ? null : firstWanted(scan, leftFrom(next));
-    return new ScanCursor(scan, first, rowsLeft - rows, null, 0, isShort(reply));
+    return new ScanCursor(
+        scan,
+        first,
+        rowsLeft - rows,
+        null,
+        0,
+        isShort(reply),
+        returned == null ? null : ReturnedCells.NONE);
   }
 
   /** Measuring a page costs half as much as parsing it, and after the last nobody asks. */

@@ -57,6 +57,17 @@ public final class Scanner implements Iterable<Row> {
   }
 
   /**
+   * Has all the {@linkplain Scan#inPieces pieces} of a row show one instant. If its server loses
+   * the first piece's, the row is read again, and goes on if it still begins with the cells that
+   * were returned. Otherwise the scan fails with {@code ABORTED}. Call it before reading. Returns
+   * this one.
+   */
+  public Scanner withEachRowAtOneInstant() {
+    rest = rest.keepingInstants();
+    return this;
+  }
+
+  /**
    * The start of what no iterator has returned, or in a reversed scan its end; empty at the end, or
    * at the scan's limit.
    */

@@ -17,7 +17,10 @@ import org.apache.hadoop.hbase.Cell;
 import org.apache.hadoop.hbase.CellComparator;
 import org.apache.hadoop.hbase.CellUtil;
 import org.apache.hadoop.hbase.CompareOperator;
+import org.apache.hadoop.hbase.KeyValue;
+import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
+import org.apache.hadoop.hbase.client.Get;
 import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.client.Result;
 import org.apache.hadoop.hbase.client.ResultScanner;
@@ -30,6 +33,7 @@ import org.apache.hadoop.hbase.filter.ColumnPrefixFilter;
 import org.apache.hadoop.hbase.filter.ColumnRangeFilter;
 import org.apache.hadoop.hbase.filter.FilterList;
 import org.apache.hadoop.hbase.filter.FuzzyRowFilter;
+import org.apache.hadoop.hbase.filter.KeyOnlyFilter;
 import org.apache.hadoop.hbase.filter.QualifierFilter;
 import org.apache.hadoop.hbase.filter.RegexStringComparator;
 import org.apache.hadoop.hbase.filter.RowFilter;
@@ -75,6 +79,60 @@ class ScannerTest {
         .containsExactly(1, 700, 700, 700, 700, 700, 700, 700, 700, 401, 1);
     assertThat(parts.stream().filter(it -> !it.mayHaveMoreCellsInRow())).hasSize(3);
     assertThat(scan(scan.setLimit(2)).cells()).hasSize(2 + 2 * WIDE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStreamedRowShowsOneInstantThoughItsShardMoves(boolean reversed) throws IOException {
+    putWideRow(F, G);
+    putRows(3);
+    Scan scan = new Scan().setBatch(700).setReversed(reversed);
+    var cells = new ArrayList<Cell>();
+
+    try (ResultScanner scanner = table.getScanner(scan)) {
+      cells.addAll(scanner.next().listCells());
+      cells.addAll(scanner.next().listCells());
+      table.put(new Put(key(1)).addColumn(G, toBytes("~last"), Q));
+      moveWideRow();
+      scanner.forEach(part -> cells.addAll(part.listCells()));
+    }
+
+    assertThat(cells).isEqualTo(scan(scan).cells());
+  }
+
+  @Test
+  void aStreamedRowThatCanNoLongerShowOneInstantEndsItsScan() throws IOException {
+    putWideRow(F, G);
+
+    try (ResultScanner scanner = table.getScanner(new Scan().setBatch(700))) {
+      byte[] first = CellUtil.cloneQualifier(scanner.next().rawCells()[0]);
+      table.put(new Put(key(1)).addColumn(F, first, Q).addColumn(G, toBytes("~last"), Q));
+      moveWideRow();
+
+      assertThatThrownBy(() -> scanner.next(100))
+          .isInstanceOf(IOException.class)
+          .hasMessageContaining("has changed in the part that was returned");
+    }
+  }
+
+  private void moveWideRow() throws IOException {
+    Admin admin = cluster.connection.getAdmin();
+    admin.move(admin.getRegions(table.getName()).get(0).getRegionName());
+  }
+
+  @Test
+  void cellsThatAFilterReplacesAreKeyValues() throws IOException {
+    table.put(new Put(key(1)).addColumn(F, Q, 7, Q));
+    var expected = new KeyValue(key(1), F, Q, 7, new byte[0]);
+
+    assertThat(scan(new Scan().setFilter(new KeyOnlyFilter())).cells())
+        .singleElement()
+        .isInstanceOf(KeyValue.class)
+        .isEqualTo(expected);
+    assertThat(table.get(new Get(key(1)).setFilter(new KeyOnlyFilter(true))).rawCells())
+        .hasOnlyElementsOfType(KeyValue.class)
+        .extracting(CellUtil::cloneValue)
+        .containsExactly(toBytes(Q.length));
   }
 
   @Test

@@ -110,7 +110,10 @@ final class PageSeries {
   }
 
   private CompletableFuture<Page> firstPageOf(Scan scan) {
-    return rows.scan(inPieces ? scan.inPieces() : scan).withEmptyPages().firstPageAsync();
+    return rows.scan(inPieces ? scan.inPieces() : scan)
+        .withEmptyPages()
+        .withEachRowAtOneInstant()
+        .firstPageAsync();
   }
 
   private void begin(KeySpan span, long nextLimit) {
