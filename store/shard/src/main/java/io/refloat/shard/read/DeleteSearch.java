@@ -6,7 +6,6 @@ import io.refloat.shard.cells.CellCursor;
 import io.refloat.shard.cells.MergedCursor;
 import io.refloat.shard.cells.StoredCell;
 import io.refloat.shard.cells.TimeRanges;
-import io.refloat.shard.cells.VersionFilter;
 import io.refloat.shard.expiry.Expiry;
 import io.refloat.shard.file.ReadScope;
 import io.refloat.shard.model.Change;
@@ -91,7 +90,10 @@ public final class DeleteSearch {
   }
 
   public DeleteTargets read(List<CellCursor> sources, StoredCell row, ReadScope scope) {
-    var walk = new Walk(new ColumnWalk(new MergedCursor(sources, row), row, expiry, scope), scope);
+    var walk =
+        new Walk(
+            new ColumnWalk(new MergedCursor(sources, row), row, new VisibleVersions(expiry, scope)),
+            scope);
     for (FamilySpec family : expiry.schema().families()) {
       walk.family(family, ofFamilies.getOrDefault(family.id(), new Deletes()));
     }
@@ -118,7 +120,7 @@ public final class DeleteSearch {
       }
       var none = new Deletes();
       byte[] qualifier;
-      while ((qualifier = columns.nextQualifier(family.id())) != null) {
+      while ((qualifier = columns.nextQualifier(family)) != null) {
         column(family, qualifier, wider, ofFamily.columns.getOrDefault(qualifier, none));
       }
     }
@@ -128,24 +130,23 @@ public final class DeleteSearch {
       List<TimeRanges> deleted = List.of(wider.getFirst(), wider.getLast(), own.times);
       long untilFull = family.fewestVersions();
       boolean counts = untilFull < Integer.MAX_VALUE;
-      var limits = new VersionFilter(family);
       var gaps = new Gaps();
       int newestLeft = own.newest;
       boolean deletesAny = false;
-      columns.enter(family.id(), qualifier);
-      for (StoredCell put; (put = columns.put()) != null; columns.next()) {
+      columns.enter(family, qualifier);
+      for (StoredCell put; (put = columns.undeletedFrom(0)) != null; columns.next()) {
         long timestamp = put.timestamp();
         if (newestLeft == 0
             && !(counts
                 && (deletesAny || deleted.stream().anyMatch(it -> it.hasAnyThrough(timestamp))))) {
           return;
         }
-        if (limits.isExhausted() || expiry.hidesByTime(family, timestamp)) {
+        if (columns.endsColumn(put)) {
           break;
         }
         boolean isDeleted = deleted.stream().anyMatch(it -> it.contains(timestamp));
         deletesAny |= isDeleted || newestLeft > 0;
-        boolean isVisible = limits.isVisible(put);
+        boolean isVisible = columns.isVisible(put);
         if (isVisible && newestLeft > 0) {
           newestLeft--;
           scope.chargeResult(HEAP_PER_RANGE);

@@ -27,6 +27,7 @@ final class PageReader {
   private final ScanSpec scan;
   private final ReadPlan plan;
   private final ReadScope scope;
+  private final VisibleVersions versions;
   private final FilterWork filtering;
   private final KeyMatcher keys;
   private final CellMatcher cells;
@@ -52,6 +53,7 @@ final class PageReader {
     this.scan = scan;
     this.plan = plan;
     this.scope = scope;
+    versions = new VisibleVersions(plan.expiry(), scope);
     filtering = new FilterWork(scope);
     keys = new KeyMatcher(scan.keys(), filtering);
     cells = new CellMatcher(plan.filters(), filtering);
@@ -125,12 +127,13 @@ final class PageReader {
     StoredCell row = cell;
     if (tests != null) {
       row = StoredCell.beforeRow(cell.copyRow());
-      if (after == null && !tests.pass(walk.cursor(), row, scope)) {
+      if (after == null && !tests.pass(walk.cursor(), row, versions)) {
         return null;
       }
       readWalk.skipTo(row);
     }
-    var reader = new RowReader(readWalk.cursor(), plan, cells, row, scan.maxBytes(), scope);
+    var reader =
+        new RowReader(readWalk.cursor(), plan, cells, versions, row, scan.maxBytes(), scope);
     if (scan.cutsForWork()) {
       reader.limitWork(PAGES_OF_WORK_PER_PIECE * maxMoves);
     }

@@ -3,7 +3,6 @@ package io.refloat.shard.read;
 import io.refloat.shard.cells.CellCursor;
 import io.refloat.shard.cells.MergedCursor;
 import io.refloat.shard.cells.StoredCell;
-import io.refloat.shard.cells.VersionFilter;
 import io.refloat.shard.expiry.Expiry;
 import io.refloat.shard.file.ReadScope;
 import io.refloat.shard.model.Change;
@@ -82,26 +81,25 @@ public final class PickedVersions {
 
   private List<ResultCell> search(
       List<CellCursor> sources, StoredCell row, ReadScope scope, boolean walks) {
-    var walk = new ColumnWalk(new MergedCursor(sources, row), row, expiry, scope);
+    var walk =
+        new ColumnWalk(new MergedCursor(sources, row), row, new VisibleVersions(expiry, scope));
     List<ResultCell> found = new ArrayList<>();
-    VersionFilter limits = null;
     Wanted previous = null;
     for (Wanted milli : wanted) {
       if (previous == null
           || previous.family != milli.family
           || !Arrays.equals(previous.column.qualifier(), milli.column.qualifier())) {
-        walk.enter(milli.family, milli.column.qualifier());
-        limits = walks ? new VersionFilter(familyOf(milli)) : null;
+        walk.enter(familyOf(milli), milli.column.qualifier());
       }
       Consumer<StoredCell> add =
           put -> {
             scope.chargeResult(HEAP_PER_VERSION);
             found.add(new ResultCell(milli.column, put.timestamp(), NO_VALUE, put.isPicked()));
           };
-      if (limits == null) {
-        seekThrough(walk, milli, add);
+      if (walks) {
+        walkThrough(walk, milli, add);
       } else {
-        walkThrough(walk, milli, limits, add);
+        seekThrough(walk, milli, add);
       }
       previous = milli;
     }
@@ -113,7 +111,7 @@ public final class PickedVersions {
     List<FormerLimits> former = familyOf(milli).former();
     walk.skipTo(milli.last);
     StoredCell put;
-    while ((put = walk.putFrom(milli.first)) != null) {
+    while ((put = walk.undeletedFrom(milli.first)) != null) {
       if (ofAny || put.isPicked()) {
         underFormerLimits |= !former.isEmpty() && put.limitsVersion() <= former.getLast().version();
         add.accept(put);
@@ -122,11 +120,10 @@ public final class PickedVersions {
     }
   }
 
-  private void walkThrough(
-      ColumnWalk walk, Wanted milli, VersionFilter limits, Consumer<StoredCell> add) {
+  private void walkThrough(ColumnWalk walk, Wanted milli, Consumer<StoredCell> add) {
     StoredCell put;
-    while (!limits.isExhausted() && (put = walk.putFrom(milli.first)) != null) {
-      if (limits.isVisible(put) && (ofAny || put.isPicked()) && put.timestamp() <= milli.last) {
+    while ((put = walk.visibleFrom(milli.first)) != null) {
+      if ((ofAny || put.isPicked()) && put.timestamp() <= milli.last) {
         add.accept(put);
       }
       walk.next();

@@ -25,15 +25,17 @@ public final class Reads {
       ReadScope scope) {
     var work = new FilterWork(scope);
     var matcher = new CellMatcher(plan.filters(), work);
+    var versions = new VisibleVersions(plan.expiry(), scope);
     RowTests tests = plan.tests(work);
     if (tests != null
-        && !tests.pass(new MergedCursor(cursors.get(), beforeRow), beforeRow, scope)) {
+        && !tests.pass(new MergedCursor(cursors.get(), beforeRow), beforeRow, versions)) {
       return new ResultRow(beforeRow.copyRow(), List.of(), false);
     }
     List<CellCursor> sources = cursors.get();
     plan.narrow(sources);
     var cursor = new MergedCursor(sources, beforeRow);
-    ResultRow row = new RowReader(cursor, plan, matcher, beforeRow, maxBytes, scope).read();
+    ResultRow row =
+        new RowReader(cursor, plan, matcher, versions, beforeRow, maxBytes, scope).read();
     scope.noteCells(cursor.moves(), row.cells().size());
     return row;
   }

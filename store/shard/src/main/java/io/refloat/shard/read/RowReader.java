@@ -3,11 +3,9 @@ package io.refloat.shard.read;
 import static java.util.Objects.requireNonNull;
 
 import io.refloat.shard.cells.CellType;
-import io.refloat.shard.cells.Deletions;
 import io.refloat.shard.cells.MergedCursor;
 import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.cells.StoredCell;
-import io.refloat.shard.cells.VersionFilter;
 import io.refloat.shard.file.ReadScope;
 import io.refloat.shard.model.Column;
 import io.refloat.shard.model.InvalidRequestException;
@@ -53,6 +51,7 @@ final class RowReader {
   private final StoredCell row;
   private final long maxBytes;
   private final ReadScope scope;
+  private final VisibleVersions versions;
 
   private final List<ResultCell> cells = new ArrayList<>(2);
 
@@ -63,7 +62,6 @@ final class RowReader {
   private Sequence asOf = Sequence.LAST;
 
   private @Nullable RowPosition resumed;
-  private long movesNoted;
   private boolean changed;
   private int lastFamily;
   private long bytes;
@@ -73,7 +71,6 @@ final class RowReader {
   /** Towards the limit on cells, with those of earlier pieces. */
   private int countedCells;
 
-  private long deadCells;
   private long room = Long.MAX_VALUE;
   private long maxWork = Long.MAX_VALUE;
 
@@ -90,6 +87,7 @@ final class RowReader {
       MergedCursor cursor,
       ReadPlan plan,
       CellMatcher matcher,
+      VisibleVersions versions,
       StoredCell row,
       long maxBytes,
       ReadScope scope) {
@@ -101,7 +99,7 @@ final class RowReader {
     this.maxBytes = maxBytes;
 
     this.resumeAt = this.row;
-    this.movesNoted = cursor.moves();
+    this.versions = versions;
   }
 
   /** Has the row cut after about so many moves too, even if it has no cell by then. */
@@ -148,7 +146,20 @@ final class RowReader {
   }
 
   ResultRow read() {
-    Deletions deleted = passTombstones(CellType.DELETE_ROW, Deletions.NONE);
+    try {
+      readFamilies();
+    } finally {
+      // The dead cells of a read that fails count too, or nothing might ever remove them.
+      scope.noteDeadCells(-cells.size());
+    }
+    versions.noteMoves();
+    settle();
+    return new ResultRow(row.copyRow(), cells, cut != null || gaveUp);
+  }
+
+  private void readFamilies() {
+    versions.follow(cursor);
+    versions.enterRow(tombstoneHere(CellType.DELETE_ROW));
     ReadPlan.Part part = plan.partFrom(resumeAt.family());
     while (part != null && !isDone()) {
       int family = part.family().id();
@@ -157,16 +168,13 @@ final class RowReader {
         break;
       }
       if (cell.family() == family) {
-        readFamily(part, passTombstones(CellType.DELETE_FAMILY, deleted));
+        versions.enterFamily(part.family(), tombstoneHere(CellType.DELETE_FAMILY));
+        readFamily(part);
         part = plan.partFrom(family + 1);
       } else {
         part = plan.partFrom(cell.family());
       }
     }
-    noteMoves();
-    scope.noteDeadCells(deadCells - cells.size());
-    settle();
-    return new ResultRow(row.copyRow(), cells, cut != null || gaveUp);
   }
 
   /** The cursor is usually there already, and then needs no key. Null if the row has no more. */
@@ -187,16 +195,15 @@ final class RowReader {
     return bytes + row.rowTo() - row.rowFrom();
   }
 
-  private void readFamily(ReadPlan.Part part, Deletions deleted) {
+  private void readFamily(ReadPlan.Part part) {
     int family = part.family().id();
     if (resumeAt.family() == family) {
       cursor.seek(resumeAt);
     }
-    var versions = new VersionFilter(part.family());
     boolean takesAll = plan.takesEveryColumnOf(part);
     StoredCell cell;
     while (!isDone() && hasRoomIn(family) && (cell = inRow()) != null && cell.family() == family) {
-      noteMoves();
+      versions.noteMoves();
       if (passedQualifier != null && isOutOfWork()) {
         cut = Cut.after(passedFamily, passedQualifier);
         return;
@@ -213,9 +220,8 @@ final class RowReader {
         continue;
       }
       if (matcher.acceptsQualifier(qualifier)) {
-        versions.beginColumn();
         var column = new Column(part.family().name(), qualifier);
-        if (readVersions(part, versions, column, deleted)) {
+        if (readVersions(part, column)) {
           columns++;
         }
       } else {
@@ -248,20 +254,19 @@ final class RowReader {
    * known to have a further cell to return. Returns whether this piece or an earlier one has any of
    * the column.
    */
-  private boolean readVersions(
-      ReadPlan.Part part, VersionFilter versions, Column column, Deletions familyDeleted) {
-    Deletions deleted = passTombstones(CellType.DELETE_COLUMN, familyDeleted);
+  private boolean readVersions(ReadPlan.Part part, Column column) {
+    versions.enterColumn(tombstoneHere(CellType.DELETE_COLUMN));
     int family = part.family().id();
     RowPosition earlier = cutIn(family, column);
     boolean returned = earlier != null && !earlier.versions().noneReturned();
-    int taken = earlier == null ? 0 : skipTo(earlier, versions);
+    int taken = earlier == null ? 0 : skipTo(earlier);
     long bytesBefore = bytes;
     boolean full = isFull();
     long lastNew = -1;
     StoredCell cell;
     while ((cell = inColumn(family, column.qualifier())) != null
         && !plan.isTooOld(part, cell.timestamp())) {
-      noteMoves();
+      versions.noteMoves();
       boolean isNew = earlier == null || cell.timestamp() < earlier.timestamp();
       boolean tired = cell.timestamp() < lastNew && isOutOfWork();
       Cut above = null;
@@ -279,14 +284,11 @@ final class RowReader {
         workBefore = work();
       }
       changed |= asOf.isBefore(cell.sequence());
-      Deletions.Span hidden = deleted.hiding(cell);
-      if (hidden != null) {
-        deadCells++;
-        cursor.nextAfterHidden(hidden);
+      if (versions.skipsDeleted(cell)) {
         continue;
       }
-      if (plan.expiry().hidesByHorizon(cell) || !versions.isVisible(cell)) {
-        deadCells++;
+      if (!versions.isVisible(cell)) {
+        scope.noteDeadCells(1);
       } else if (!plan.isTooNew(cell.timestamp())) {
         taken++;
         if (isNew && matcher.acceptsValueOf(cell)) {
@@ -327,7 +329,7 @@ final class RowReader {
    * their counts it stays put: they must be gone through again, since they count towards the
    * limits.
    */
-  private int skipTo(RowPosition earlier, VersionFilter versions) {
+  private int skipTo(RowPosition earlier) {
     StoredCell top = inColumn(earlier.family(), earlier.qualifier());
     if (top == null || !plan.trustsCounts() || !versions.resumeAt(top, earlier.versions().kept())) {
       return 0;
@@ -373,24 +375,14 @@ final class RowReader {
             plan.tellsPicked() && put.isPicked()));
   }
 
-  private void noteMoves() {
-    scope.noteMoves(cursor.moves() - movesNoted);
-    movesNoted = cursor.moves();
-  }
-
-  /** Passes any tombstones of a kind here, and returns what they and the wider ones hide. */
-  private Deletions passTombstones(CellType kind, Deletions wider) {
+  /** The cursor's cell, if that is a tombstone of a kind in this row. */
+  private @Nullable StoredCell tombstoneHere(CellType kind) {
     StoredCell cell = cursor.current();
     if (cell == null || cell.kind() != kind || !cell.hasRowOf(row)) {
-      return wider;
+      return null;
     }
     changed |= asOf.isBefore(cell.sequence());
-    return wider.pass(cursor, cell, this::noteTombstone);
-  }
-
-  private void noteTombstone(StoredCell tombstone) {
-    deadCells += 1 + ColumnWalk.chargeRanges(tombstone, scope);
-    noteMoves();
+    return cell;
   }
 
   /** Twice its bytes: once as it is copied here, and once more in the encoded reply. */

@@ -7,9 +7,7 @@ import io.refloat.shard.cells.CellCursor;
 import io.refloat.shard.cells.CellDemand;
 import io.refloat.shard.cells.MergedCursor;
 import io.refloat.shard.cells.StoredCell;
-import io.refloat.shard.cells.VersionFilter;
 import io.refloat.shard.expiry.Expiry;
-import io.refloat.shard.file.ReadScope;
 import io.refloat.shard.model.ColumnPredicate;
 import io.refloat.shard.model.FamilySpec;
 import io.refloat.shard.model.Selection;
@@ -27,26 +25,21 @@ import java.util.TreeSet;
  */
 final class RowTests {
   /** The tests of one column, each with its range of time as the table stores timestamps. */
-  private record OfColumn(
-      FamilySpec family, byte[] qualifier, VersionFilter limits, List<ColumnPredicate> tests) {}
+  private record OfColumn(FamilySpec family, byte[] qualifier, List<ColumnPredicate> tests) {}
 
   private final NavigableSet<OfColumn> columns =
       new TreeSet<>(
           Comparator.comparingInt((OfColumn it) -> it.family.id())
               .thenComparing(OfColumn::qualifier, Arrays::compareUnsigned));
 
-  private final Expiry expiry;
   private final FilterWork work;
   private final List<ColumnPredicate> undecided = new ArrayList<>();
 
   RowTests(Selection selection, Expiry expiry, FilterWork work) {
-    this.expiry = expiry;
     this.work = work;
     for (ColumnPredicate test : selection.tests()) {
       FamilySpec family = expiry.schema().named(test.column().family());
-      var column =
-          new OfColumn(
-              family, test.column().qualifier(), new VersionFilter(family), new ArrayList<>());
+      var column = new OfColumn(family, test.column().qualifier(), new ArrayList<>());
       columns.add(column);
       TimeRange times = test.times().convert(selection.unit(), family.unit());
       requireNonNull(columns.floor(column))
@@ -70,8 +63,8 @@ final class RowTests {
   }
 
   /** The cursor must not have passed any cell of the row. */
-  boolean pass(MergedCursor cursor, StoredCell inRow, ReadScope scope) {
-    var walk = new ColumnWalk(cursor, inRow, expiry, scope);
+  boolean pass(MergedCursor cursor, StoredCell inRow, VisibleVersions versions) {
+    var walk = new ColumnWalk(cursor, inRow, versions);
     for (OfColumn column : columns) {
       if (!pass(column, walk)) {
         return false;
@@ -81,16 +74,12 @@ final class RowTests {
   }
 
   private boolean pass(OfColumn column, ColumnWalk walk) {
-    walk.enter(column.family.id(), column.qualifier);
-    column.limits.beginColumn();
+    walk.enter(column.family, column.qualifier);
     undecided.clear();
     undecided.addAll(column.tests);
     StoredCell put;
-    while (!undecided.isEmpty()
-        && !column.limits.isExhausted()
-        && (put = walk.put()) != null
-        && !expiry.hidesByTime(column.family, put.timestamp())) {
-      if (column.limits.isVisible(put) && !decideBy(put)) {
+    while (!undecided.isEmpty() && (put = walk.visibleFrom(0)) != null) {
+      if (!decideBy(put)) {
         return false;
       }
       walk.next();
