@@ -3,6 +3,7 @@ package io.refloat.shard.file;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.environment.Environment;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.shard.cells.ByteReader;
 import io.refloat.shard.cells.CellCursor;
 import io.refloat.shard.cells.CellType;
@@ -181,6 +182,18 @@ class SalvagedCellsTest {
 
     assertThat(left).hasSizeGreaterThan(2_000).containsKeys(0, 400, 1_500, 2_999);
     left.forEach((row, value) -> assertThat(value).isEqualTo(values.get(row)));
+  }
+
+  /** The gap can touch two blocks, of 17 rows each. */
+  @Test
+  @KnownBug(id = "N9", failsWith = "[rows that are left] Expecting actual:")
+  void withNoIndexAtAllAGapCostsOnlyItsOwnBlocks() {
+    byte[] file = sortedFile(rows(0, 3_000, 1_000), 16 << 10);
+
+    Map<Integer, byte[]> left =
+        salvage(file, unindexed(false, 16 << 10), 500_000, 500_100, file.length - 1, file.length);
+
+    assertThat(left.size()).as("rows that are left").isGreaterThanOrEqualTo(3_000 - 2 * 17);
   }
 
   private Map<Integer, byte[]> rows(int first, int count, int valueBytes) {
