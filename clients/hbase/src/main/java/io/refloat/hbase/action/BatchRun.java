@@ -9,7 +9,9 @@ import io.refloat.hbase.call.Work;
 import io.refloat.hbase.mapping.Failures;
 import io.refloat.hbase.mapping.KeyValues;
 import io.refloat.hbase.write.DeleteMarkers;
+import io.refloat.protocol.Limits;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,8 +19,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.hadoop.hbase.Cell;
 import org.apache.hadoop.hbase.client.Append;
 import org.apache.hadoop.hbase.client.CheckAndMutate;
+import org.apache.hadoop.hbase.client.CheckAndMutateResult;
 import org.apache.hadoop.hbase.client.Delete;
 import org.apache.hadoop.hbase.client.Increment;
 import org.apache.hadoop.hbase.client.Mutation;
@@ -34,6 +39,9 @@ import org.jspecify.annotations.Nullable;
 public final class BatchRun {
   private static final int ACTIONS_OF_A_PART = 8_192;
   private static final long BYTES_OF_A_PART = 8 << 20;
+
+  /** Half of what a shard remembers for retries. One that needs a forgotten value would fail. */
+  private static final long RETURNED_BYTES_OF_A_PART = 16 << 20;
 
   /** Is told once of each action, unless the call ends first. */
   public interface Outcomes {
@@ -57,6 +65,9 @@ public final class BatchRun {
 
   private final AtomicInteger rowsRunning = new AtomicInteger();
   private int begun;
+
+  /** Of those that appends have returned, or -1. */
+  private final AtomicLong largestValues = new AtomicLong(-1);
 
   private BatchRun(
       Call call, List<? extends Row> actions, Outcomes outcomes, DeleteMarkers markers) {
@@ -85,12 +96,14 @@ public final class BatchRun {
     Map<ByteString, RowSteps> rows = new LinkedHashMap<>();
     int until = (int) Math.min(actions.size(), (long) begun + ACTIONS_OF_A_PART);
     int deltas = 0;
-    for (long bytes = 0; begun < until && bytes < BYTES_OF_A_PART; begun++) {
+    long appendsLeft = appendsOfAPart();
+    for (long bytes = 0; begun < until && bytes < BYTES_OF_A_PART && appendsLeft > 0; begun++) {
       Row action = actions.get(begun);
       rows.computeIfAbsent(KeyValues.wrap(action.getRow()), it -> new RowSteps())
           .add(begun, markers.applyTo(action), deltas);
       deltas += action instanceof Increment || action instanceof Append ? 1 : 0;
       bytes += bytesOf(action);
+      appendsLeft -= returnsValues(action) ? 1 : 0;
     }
     rowsRunning.set(rows.size());
     if (rows.isEmpty()) {
@@ -99,6 +112,15 @@ public final class BatchRun {
       markers.keepOnlyFor(actions.get(begun - 1).getRow());
       call.sendTogether(() -> beginRows(rows));
     }
+  }
+
+  /** Until one has been answered, each may return as much as any can. */
+  private long appendsOfAPart() {
+    long largest = largestValues.get();
+    return RETURNED_BYTES_OF_A_PART
+        / (largest < 0
+            ? Limits.MAX_RETURNED_BYTES
+            : Math.min(largest + 1, Limits.MAX_RETURNED_BYTES));
   }
 
   /** Most steps are one change, and need no futures but the client's. */
@@ -170,8 +192,18 @@ public final class BatchRun {
     for (RowSteps.Placed member : step.members()) {
       if (member.action() instanceof Delete delete) {
         markers.note(delete);
+      } else if (returnsValues(member.action())) {
+        noteValuesOf(
+            answer instanceof CheckAndMutateResult checked ? checked.getResult() : (Result) answer);
       }
       outcomes.succeeded(member.index(), answer);
+    }
+  }
+
+  private void noteValuesOf(@Nullable Result result) {
+    if (result != null && !result.isEmpty()) {
+      long bytes = Arrays.stream(result.rawCells()).mapToLong(Cell::getValueLength).sum();
+      largestValues.accumulateAndGet(bytes, Math::max);
     }
   }
 
@@ -191,6 +223,16 @@ public final class BatchRun {
     return !(failure instanceof RefloatException ours)
         || (ours.code() == RefloatException.Code.INVALID
             && ours.effect() == RefloatException.Effect.NONE);
+  }
+
+  private static boolean returnsValues(Row action) {
+    if (action instanceof CheckAndMutate request) {
+      return returnsValues(request.getAction());
+    }
+    if (action instanceof RowMutations several) {
+      return several.getMutations().stream().anyMatch(BatchRun::returnsValues);
+    }
+    return action instanceof Append append && append.isReturnResults();
   }
 
   private static long bytesOf(Row action) {
