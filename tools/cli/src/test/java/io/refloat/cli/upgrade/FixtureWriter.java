@@ -1,5 +1,6 @@
 package io.refloat.cli.upgrade;
 
+import io.refloat.protocol.admin.Conditions;
 import static com.google.common.base.Preconditions.checkState;
 import static com.google.protobuf.ByteString.copyFromUtf8;
 import static io.refloat.cli.upgrade.FixtureCells.AGEING;
@@ -179,6 +180,9 @@ final class FixtureWriter {
         () ->
             admin.shards(PLAIN).stream()
                 .allMatch(it -> it.server() != null && !isOn(it, "server-3")));
+    // It waits behind the split, and will change nothing.
+    var isDisabled = Conditions.newBuilder().setDisabled(true).build();
+    admin.submit(OperationRequest.truncateTable(PLAIN).onlyIf(isDisabled).thenEnabling());
     List<Operation> live = admin.operations(true);
     cluster.kill(List.of("coordinator-1", "server-1", "server-2"));
     live.forEach(it -> IO.println("under way: " + it.getDescription() + ", at: " + it.getStep()));
