@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
@@ -29,6 +30,8 @@ import org.apache.hadoop.hbase.client.Scan;
 import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.apache.hadoop.hbase.security.AccessDeniedException;
+import org.apache.hadoop.hbase.snapshot.RestoreSnapshotException;
+import org.apache.hadoop.hbase.snapshot.SnapshotDoesNotExistException;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,6 +47,8 @@ class AccessDeniedTest {
     try (var cluster = new HBaseApiCluster(new ClusterShape(1, 1, 3, 1));
         RefloatClient operator = cluster.connectNatively()) {
       TableName other = cluster.newTable(1).getName();
+      cluster.connection.getAdmin().createNamespace(NamespaceDescriptor.create("team").build());
+      cluster.connection.getAdmin().snapshot("others", other);
       operator.admin().run(GrantChange.grant("read-write", Level.OWN, "team..*"));
       operator.admin().run(GrantChange.enforce(true));
       ProcessCredentials.use(Optional.of(authority.folderOf(AccessRole.READ_WRITE)));
@@ -58,6 +63,12 @@ class AccessDeniedTest {
   private static void tryBoth(Connection team, TableName other) throws Exception {
     Admin admin = team.getAdmin();
     TableName own = TableName.valueOf("team:t");
+    assertThat(admin.listTableNamesByNamespace("team")).isEmpty();
+    assertThat(admin.tableExists(own)).isFalse();
+    assertThatThrownBy(() -> admin.deleteSnapshot("nobodys"))
+        .isInstanceOf(SnapshotDoesNotExistException.class);
+    assertThatThrownBy(() -> admin.restoreSnapshot("nobodys"))
+        .isInstanceOf(RestoreSnapshotException.class);
     admin.createTable(
         TableDescriptorBuilder.newBuilder(own)
             .setColumnFamily(ColumnFamilyDescriptorBuilder.of(F))
@@ -74,6 +85,13 @@ class AccessDeniedTest {
             () -> forbidden.incrementColumnValue(key(1), F, Q, 1),
             () -> team.getRegionLocator(other).getStartKeys(),
             () -> admin.getDescriptor(other),
+            () -> admin.tableExists(other),
+            () -> admin.isTableAvailable(other),
+            () -> admin.getRegions(other),
+            () -> admin.getNamespaceDescriptor("team"),
+            () -> admin.cloneSnapshot("others", TableName.valueOf("team:copy")),
+            () -> admin.restoreSnapshot("others"),
+            () -> admin.deleteSnapshot("others"),
             () -> admin.disableTable(other),
             () -> admin.snapshot("of-other", other))) {
       assertThatThrownBy(call)

@@ -61,7 +61,20 @@ record Cluster(ClusterLink link) {
     return ask(table, Admin::table);
   }
 
-  /** Users' tables, without those that HBase's API has no name for. */
+  /** It asks for that very table, since a list leaves out those that the caller may not read. */
+  boolean exists(TableName table) throws IOException {
+    if (refloatNameOf(table).isEmpty()) {
+      return false;
+    }
+    try {
+      table(table);
+      return true;
+    } catch (TableNotFoundException e) {
+      return false;
+    }
+  }
+
+  /** Users' tables that the caller may read, without those that HBase's API has no name for. */
   SortedMap<TableName, TableInfo> tables() throws IOException {
     var tables =
         new TreeMap<TableName, TableInfo>(Comparator.comparing(TableName::getNameAsString));
@@ -82,10 +95,14 @@ record Cluster(ClusterLink link) {
   }
 
   private static boolean isNamed(TableName name, String table) {
+    return refloatNameOf(name).filter(table::equals).isPresent();
+  }
+
+  private static Optional<String> refloatNameOf(TableName name) {
     try {
-      return TableNames.toRefloat(name).equals(table);
+      return Optional.of(TableNames.toRefloat(name));
     } catch (IOException refused) {
-      return false;
+      return Optional.empty();
     }
   }
 

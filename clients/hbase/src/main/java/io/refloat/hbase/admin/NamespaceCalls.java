@@ -23,6 +23,7 @@ import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.NamespaceExistException;
 import org.apache.hadoop.hbase.NamespaceNotFoundException;
 import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.security.AccessDeniedException;
 import org.apache.hadoop.hbase.util.Bytes;
 
 /**
@@ -79,22 +80,11 @@ final class NamespaceCalls {
   }
 
   /** A caller that may not read the list of namespaces is left to its grants on tables. */
-  void requireFor(TableName table) throws IOException {
-    String name = table.getNamespaceAsString();
-    if (!all().containsKey(name) && cluster.ask(NamespaceCalls::mayList)) {
-      throw new NamespaceNotFoundException(name);
-    }
-  }
-
-  private static boolean mayList(Admin admin) {
+  void require(String name) throws IOException {
     try {
-      admin.table(TABLE);
-      return true;
-    } catch (RefloatException e) {
-      if (e.code() != Code.NOT_FOUND && e.code() != Code.PERMISSION_DENIED) {
-        throw e;
-      }
-      return e.code() == Code.NOT_FOUND;
+      getNamespaceDescriptor(name);
+    } catch (AccessDeniedException leftToItsGrants) {
+      // It is refused next, unless it owns tables of that namespace.
     }
   }
 
@@ -147,8 +137,17 @@ final class NamespaceCalls {
         });
   }
 
+  /** Throws for a caller that may not read it, which a list of tables would just not show it to. */
   private static boolean hasTable(Admin admin) {
-    return admin.tables().stream().anyMatch(it -> it.name().equals(TABLE));
+    try {
+      admin.table(TABLE);
+      return true;
+    } catch (RefloatException e) {
+      if (e.code() != Code.NOT_FOUND) {
+        throw e;
+      }
+      return false;
+    }
   }
 
   private static void createTable(Admin admin) {

@@ -36,7 +36,7 @@ final class RegionCalls {
   }
 
   public List<RegionInfo> getRegions(TableName table) throws IOException {
-    return infosOf(cluster.tables().containsKey(table) ? regions.of(table) : List.of());
+    return infosOf(cluster.exists(table) ? regions.of(table) : List.of());
   }
 
   public List<RegionInfo> getRegions(ServerName server) throws IOException {

@@ -76,7 +76,7 @@ final class SchemaCalls {
 
   private Submitted create(TableDescriptor table, List<ByteString> splitKeys) throws IOException {
     List<Family> families = Descriptors.familiesOf(table);
-    namespaces.requireFor(table.getTableName());
+    namespaces.require(table.getTableName().getNamespaceAsString());
     return cluster
         .on(table.getTableName())
         .submit(
@@ -189,7 +189,7 @@ final class SchemaCalls {
   }
 
   public boolean tableExists(TableName table) throws IOException {
-    return cluster.tables().containsKey(table);
+    return cluster.exists(table);
   }
 
   public boolean isTableDisabled(TableName table) throws IOException {
@@ -201,7 +201,8 @@ final class SchemaCalls {
   }
 
   public boolean isTableAvailable(TableName table) throws IOException {
-    return listTableNamesByState(true).contains(table)
+    return tableExists(table)
+        && isTableEnabled(table)
         && cluster.ask(table, Admin::shards).stream().allMatch(shard -> shard.server() != null);
   }
 
@@ -232,7 +233,7 @@ final class SchemaCalls {
   }
 
   public List<TableName> listTableNamesByNamespace(String namespace) throws IOException {
-    namespaces.getNamespaceDescriptor(namespace);
+    namespaces.require(namespace);
     return names((name, table) -> name.getNamespaceAsString().equals(namespace));
   }
 
@@ -261,7 +262,7 @@ final class SchemaCalls {
 
   public List<TableDescriptor> listTableDescriptorsByNamespace(String namespace)
       throws IOException {
-    namespaces.getNamespaceDescriptor(namespace);
+    namespaces.require(namespace);
     return descriptors((name, table) -> name.getNamespaceAsString().equals(namespace));
   }
 

@@ -36,6 +36,9 @@ final class SnapshotCalls {
   /** HBase takes a TTL above this for none. */
   private static final long LONGEST_TTL_SECONDS = TimeUnit.DAYS.toSeconds(36_500);
 
+  /** Only an operation on such a snapshot can tell whether it is missing, or hidden by grants. */
+  private static final TableName UNSEEN = TableName.valueOf("unseen.snapshot");
+
   private final Cluster cluster;
   private final NamespaceCalls namespaces;
 
@@ -86,10 +89,10 @@ final class SnapshotCalls {
       String snapshot, TableName table, boolean restoresAcl, @Nullable String fileTracker)
       throws IOException {
     refuseAcl(restoresAcl);
-    if (find(snapshot).isEmpty()) {
+    if (tableOf(snapshot).isEmpty()) {
       throw missing(snapshot);
     }
-    namespaces.requireFor(table);
+    namespaces.require(table.getNamespaceAsString());
     return ofSnapshot(snapshot, cluster.on(table))
         .submit(name -> OperationRequest.cloneTable(snapshot, name));
   }
@@ -102,17 +105,19 @@ final class SnapshotCalls {
   public Submitted restoreSnapshot(String snapshot, boolean takesFailSafe, boolean restoresAcl)
       throws IOException {
     refuseAcl(restoresAcl);
-    TableName table =
-        find(snapshot)
-            .orElseThrow(
-                () ->
-                    new RestoreSnapshotException(
-                        "Unable to find the table name for snapshot=" + snapshot))
-            .getTableName();
-    return cluster.tables().containsKey(table)
-        ? ofSnapshot(snapshot, cluster.onDisabled(table))
+    Submission.Explanation absent =
+        message ->
+            new RestoreSnapshotException("Unable to find the table name for snapshot=" + snapshot);
+    Optional<TableName> table = tableOf(snapshot);
+    if (table.isEmpty()) {
+      throw absent.of("");
+    }
+    return table.get().equals(UNSEEN) || cluster.exists(table.get())
+        ? cluster
+            .onDisabled(table.get())
+            .explaining(Obstacle.NOT_FOUND, absent)
             .submit(name -> OperationRequest.restoreSnapshot(snapshot).onlyIf(Cluster.IS_DISABLED))
-        : cloneSnapshot(snapshot, table, false, null);
+        : cloneSnapshot(snapshot, table.get(), false, null);
   }
 
   private static Submission ofSnapshot(String snapshot, Submission submission) {
@@ -156,7 +161,7 @@ final class SnapshotCalls {
   }
 
   public void deleteSnapshot(String snapshot) throws IOException {
-    TableName table = find(snapshot).orElseThrow(() -> missing(snapshot)).getTableName();
+    TableName table = tableOf(snapshot).orElseThrow(() -> missing(snapshot));
     ofSnapshot(snapshot, cluster.on(table))
         .submit(name -> OperationRequest.deleteSnapshot(snapshot))
         .await();
@@ -180,8 +185,12 @@ final class SnapshotCalls {
     }
   }
 
-  private Optional<SnapshotDescription> find(String name) throws IOException {
-    return cluster.ask(admin -> admin.snapshot(name)).flatMap(SnapshotCalls::describe);
+  /** Empty if it is none of HBase's snapshots, and {@link #UNSEEN} if the caller is shown none. */
+  private Optional<TableName> tableOf(String snapshot) throws IOException {
+    return cluster
+        .ask(admin -> admin.snapshot(snapshot))
+        .map(it -> describe(it).map(SnapshotDescription::getTableName))
+        .orElse(Optional.of(UNSEEN));
   }
 
   private static Optional<SnapshotDescription> describe(SnapshotSummary snapshot) {

@@ -1,6 +1,5 @@
 package io.refloat.cli.upgrade;
 
-import io.refloat.protocol.admin.Conditions;
 import static com.google.common.base.Preconditions.checkState;
 import static com.google.protobuf.ByteString.copyFromUtf8;
 import static io.refloat.cli.upgrade.FixtureCells.AGEING;
@@ -13,6 +12,7 @@ import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.ShardInfo;
 import io.refloat.fileservice.client.FileService;
+import io.refloat.protocol.admin.Conditions;
 import io.refloat.protocol.admin.Operation;
 import io.refloat.protocol.admin.ServerStatus;
 import io.refloat.storage.FileReader;
