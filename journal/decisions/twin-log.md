@@ -56,7 +56,7 @@ Its first run found a violation in the sound design. That was the model's own: a
 | Sides by turns, in the order of rack and name | Chosen. It needs no state, and each side has a share of every rack |
 
 On the file service a writer takes a copyset that lies on its side, or else one that mostly does, or else any nodes with the side as the last tie-break. So repair has no reason to move it, and the two logs never have the same three nodes. With three nodes they share all, and nothing fails. On HDFS the side's DataNodes are passed as favoured nodes.
-A side is a wish. Repair does not know of it, an unhealthy node overrides it, and a new node shifts the turns. In each case the two can come to share their nodes until the next two snapshots.
+A side is a wish. Repair does not know of it, an unhealthy node overrides it, and a new node shifts the turns. In each case the two can come to share their nodes. We thought that two snapshots would end that, but [it takes a coordinator that looks](../bugs/state-came-to-share-three-disks.md).
 
 To survive is not to be readable at once (TL3). After a power cut no copy is a witness, so a seal needs two copies of every open segment, spares included, or an answer from all three. A log's spares lie on both sides. Three silent nodes can therefore block both fences, even where the two segments in use share no node. Nodes that are started on empty disks give the missing answers, and the manual now says so. To believe a lone copy would be unsafe with an old disk, so we left the rule alone.
 

@@ -54,6 +54,12 @@ public interface LogWriter extends AutoCloseable {
   }
 
   /**
+   * Has later entries go to nodes that are chosen afresh, as for a new log, as soon as that costs
+   * no spread and no wait. Never blocks. Storage may do nothing.
+   */
+  default void placeAnew() {}
+
+  /**
    * Allows entries below {@code before} to be dropped; storage may keep some of them. Fails with
    * {@code FENCED}, and drops nothing, once the log is fenced.
    */

@@ -240,6 +240,11 @@ public interface SharedStorage extends AutoCloseable {
     return List.of();
   }
 
+  /** Where its copies lie, if it can say. Never blocks. */
+  default Optional<CopyMap> copyMap() {
+    return Optional.empty();
+  }
+
   /** Says, in place of any earlier hint, which nodes not to wait for. Never blocks. */
   default void hint(SilentNodes silent) {}
 

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 
 import io.refloat.fileservice.copysets.Spread;
 import io.refloat.fileservice.segment.NodeTieBreak;
+import io.refloat.storage.CopyMap;
 import io.refloat.storage.Side;
 import java.util.Collection;
 import java.util.Collections;
@@ -24,7 +25,7 @@ import java.util.stream.Stream;
  * other side never gets the same three nodes.
  */
 record CopyPlacement(NodeDirectory nodes, Side side) {
-  static final int COPIES = 3;
+  static final int COPIES = CopyMap.COPIES;
 
   /** Enough for one bad disk, and allowed only while no third node answers. */
   static final int MIN_COPIES = 2;
@@ -192,7 +193,7 @@ record CopyPlacement(NodeDirectory nodes, Side side) {
     return nodes.topology().sureSpreadOf(inGoodStanding(allowed).map(FileNodeInfo::rack).toList());
   }
 
-  private Stream<FileNodeInfo> inGoodStanding(Predicate<FileNodeInfo> allowed) {
+  Stream<FileNodeInfo> inGoodStanding(Predicate<FileNodeInfo> allowed) {
     return candidates(allowed.and(node -> !isSuspect(node)));
   }
 

@@ -19,6 +19,7 @@ import io.refloat.protocol.files.EntryReply;
 import io.refloat.protocol.files.Log;
 import io.refloat.protocol.files.Retirement;
 import io.refloat.protocol.files.Segment;
+import io.refloat.storage.CopyMap;
 import io.refloat.storage.FencedLog;
 import io.refloat.storage.FileReader;
 import io.refloat.storage.FileRemains;
@@ -330,6 +331,11 @@ public final class FileService implements SharedStorage {
                     node ->
                         new StorageNode(node.getName(), StorageNode.FILE_NODE, node.getAddress())))
         .toList();
+  }
+
+  @Override
+  public Optional<CopyMap> copyMap() {
+    return Optional.of(new CatalogCopyMap(nodes, names));
   }
 
   @Override

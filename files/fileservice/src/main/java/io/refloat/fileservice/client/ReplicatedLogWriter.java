@@ -149,6 +149,12 @@ final class ReplicatedLogWriter implements LogWriter {
   }
 
   @Override
+  public void placeAnew() {
+    spares.outdateAll();
+    allocator.wake();
+  }
+
+  @Override
   public void trim(long before) {
     try {
       names.trim(self, Math.clamp(before, 0, queue.acknowledged()));

@@ -42,6 +42,7 @@ final class SegmentAllocator {
   private final CopyPlacement placement;
   private final SpareKeepers keepers;
   private final LogRef owner;
+  private final Side side;
   private final SpareSegments spares;
   private final Signal work;
   private final Runnable spareAdded;
@@ -70,6 +71,7 @@ final class SegmentAllocator {
     this.placement = new CopyPlacement(nodes);
     this.keepers = new SpareKeepers(nodes);
     this.owner = owner;
+    this.side = side;
     this.spares = spares;
     this.work = new Signal(environment);
     this.spareAdded = spareAdded;
@@ -211,11 +213,20 @@ final class SegmentAllocator {
   private Made make(SpareSegments.Need need) {
     Purpose purpose = need.isSuccessor() ? Purpose.LOG : Purpose.REFUGE;
     OpenSegment spare = maker.create(purpose, need.allowed());
+    if (placement.isNarrow(spare.spread())) {
+      return new Made(need, spare.asUnused());
+    }
+    List<String> chosen = keepers.chooseFor(spare);
     return new Made(
-        need,
-        placement.isNarrow(spare.spread())
-            ? spare.asUnused()
-            : spare.keptBy(keepers.chooseFor(spare)));
+        need, chosen.isEmpty() && mustOutliveItsSpares() ? spare.asUnused() : spare.keptBy(chosen));
+  }
+
+  /**
+   * A log that has a side is there for the day when the other side's disks are gone, and a spare
+   * may lie on just those. Unless something else shows it to be empty, it would block the fence.
+   */
+  private boolean mustOutliveItsSpares() {
+    return side != Side.ANY && nodes.unretired().count() > CopyPlacement.COPIES;
   }
 
   /**

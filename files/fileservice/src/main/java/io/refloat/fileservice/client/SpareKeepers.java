@@ -94,9 +94,13 @@ record SpareKeepers(NodeDirectory nodes) {
    * Its copies must have been {@code heard} first, which ends their tokens.
    */
   boolean proveEmpty(Segment spare, List<Testimony> heard) {
+    // Destroyed disks take no appends either, and the keepers' notes lie on others.
+    boolean hasStoppedWriter =
+        heard.size() == spare.getCopiesCount()
+            || heard.stream().anyMatch(it -> it.standing() == Standing.FOUND);
     if (spare.getKeepersCount() == 0
         || spare.getAcknowledged() > 0
-        || heard.stream().noneMatch(it -> it.standing() == Standing.FOUND)
+        || !hasStoppedWriter
         || !heard.stream().allMatch(it -> it.frames().isEmpty())) {
       return false;
     }

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,9 @@ final class SpareSegments {
 
   private List<FileNodeInfo> inUse = List.of();
 
+  /** Segments that were made before this should give way to newer ones. */
+  private OptionalLong outdatedAtNanos = OptionalLong.empty();
+
   /** A spare that is lacking, and the nodes on which it may lie. */
   record Need(boolean isSuccessor, Predicate<FileNodeInfo> allowed) {}
 
@@ -45,13 +49,18 @@ final class SpareSegments {
     return Optional.ofNullable(successor).filter(spare -> !isDoubtful(spare)).map(this::take);
   }
 
+  /** Has the successor made anew, and then preferred to the segment in use. */
+  synchronized void outdateAll() {
+    outdatedAtNanos = OptionalLong.of(nodes.environment().nanos());
+  }
+
   /**
-   * Whether the successor is spread better than {@code current}, which was made in worse times. A
+   * Whether the successor is placed better than {@code current}, which was made in worse times. A
    * node that was left may still be slow, so the way back to the present ones must be ready.
    */
   synchronized boolean hasBetterThan(OpenSegment current) {
     return successor != null
-        && current.spread().isBelow(successor.spread())
+        && isBetter(successor, current)
         && lackingRefuge(newcomersIn(successor)).isEmpty();
   }
 
@@ -133,6 +142,7 @@ final class SpareSegments {
     if (successor != null
         && (isDoubtful(successor)
             || couldBlockAFence(successor)
+            || wasOutdated(successor)
             || isOutdated(successor, node -> true))) {
       if (formerSuccessor == null && !successor.unused()) {
         formerSuccessor = successor;
@@ -236,6 +246,17 @@ final class SpareSegments {
 
   private boolean areInOneZone(FileNodeInfo one, FileNodeInfo other) {
     return nodes.topology().areInOneZone(one.rack(), other.rack());
+  }
+
+  private boolean isBetter(OpenSegment spare, OpenSegment current) {
+    return current.spread().isBelow(spare.spread())
+        || (wasOutdated(current)
+            && !wasOutdated(spare)
+            && !spare.spread().isBelow(current.spread()));
+  }
+
+  private boolean wasOutdated(OpenSegment segment) {
+    return outdatedAtNanos.isPresent() && segment.madeAtNanos() - outdatedAtNanos.getAsLong() < 0;
   }
 
   private boolean isDoubtful(OpenSegment spare) {

@@ -8,12 +8,16 @@ import io.refloat.coordinator.recovery.LossClaims;
 import io.refloat.coordinator.state.ClusterImage;
 import io.refloat.coordinator.state.IncarnationId;
 import io.refloat.coordinator.state.Invariants;
+import io.refloat.environment.Deadline;
+import io.refloat.procedure.log.ExposureSurvey;
+import io.refloat.procedure.log.ExposureSurvey.Exposure;
 import io.refloat.procedure.log.ProcedureLogPaths;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.admin.CheckReply;
 import io.refloat.protocol.admin.ListLossesReply;
 import io.refloat.protocol.admin.ListLossesRequest;
 import io.refloat.storage.StorageException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -27,10 +31,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Verifies the cluster's {@link Invariants}, and that shared storage has every file and log that
- * the state names. It changes nothing, and asks of the core's thread only an image or two.
+ * the state names, and keeps the state itself on more than three disks. It changes nothing, and
+ * asks of the core's thread only an image or two.
  */
 public final class CheckService {
   private static final int MOST_REPORTED = 1_000;
+  private static final Duration TIME_TO_MEND = Duration.ofSeconds(15);
+  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(500);
 
   private final Term term;
   private final LossSurvey losses;
@@ -128,7 +135,10 @@ public final class CheckService {
           .filter(_ -> !needed.contains(path))
           .ifPresent(why -> violations.add(path + " is needed, but cannot be fenced: " + why));
     }
+    var warnings = new ArrayList<String>();
+    lastingExposure().ifPresent(it -> (it.isCurable() ? violations : warnings).add(it.toString()));
     return CheckReply.newBuilder()
+        .addAllWarnings(warnings)
         .setShards(image.shards().size())
         .setFiles(image.namedFiles().size())
         .setLosses(LossReport.of(lost))
@@ -136,6 +146,25 @@ public final class CheckService {
         .setFound(violations.size())
         .addAllViolations(violations.subList(0, Math.min(violations.size(), MOST_REPORTED)))
         .build();
+  }
+
+  /** One that is being mended is waited out, so that a clean check means that it is over. */
+  private Optional<Exposure> lastingExposure() {
+    Optional<ExposureSurvey> survey =
+        ExposureSurvey.of(term.environment(), term.storage(), ProcedureLogPaths.DEFAULT);
+    Deadline patience = Deadline.after(term.environment(), TIME_TO_MEND);
+    while (true) {
+      Optional<Exposure> found = survey.flatMap(it -> it.look(term.engine().generation()));
+      if (found.filter(Exposure::isCurable).isEmpty() || patience.hasPassed()) {
+        return found;
+      }
+      try {
+        term.environment().sleep(BETWEEN_LOOKS);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        return found;
+      }
+    }
   }
 
   /** Storage that does not answer is a reason to ask again. */

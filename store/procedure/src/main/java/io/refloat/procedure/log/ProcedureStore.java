@@ -12,8 +12,6 @@ import io.refloat.storage.StorageException;
 import io.refloat.storage.StorageException.Reason;
 import io.refloat.storage.StorageProbe;
 import java.io.ByteArrayOutputStream;
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -33,8 +31,6 @@ public record ProcedureStore<S, C, E>(
     Domain<S, C, E> domain,
     Retention retention) {
   private static final Logger log = LoggerFactory.getLogger(ProcedureStore.class);
-  private static final int WITHOUT_SIDE = 2;
-  private static final int WITH_SIDE = 3;
 
   /** The highest generation that has been claimed. */
   public long latestGeneration() {
@@ -100,15 +96,7 @@ public record ProcedureStore<S, C, E>(
           layout.snapshot(position.index(), form).path(),
           side,
           blocks -> {
-            var header = new DataOutputStream(blocks);
-            header.writeInt(side == Side.ANY ? WITHOUT_SIDE : WITH_SIDE);
-            header.writeLong(position.generation());
-            header.writeLong(position.entry());
-            header.writeLong(position.index());
-            header.writeUTF(position.writer());
-            if (side != Side.ANY) {
-              header.writeBoolean(side == Side.SECOND);
-            }
+            new SnapshotHeader(position, side).writeTo(blocks);
             ledger.writeTo(blocks);
           });
     } catch (IOException e) {
@@ -193,24 +181,8 @@ public record ProcedureStore<S, C, E>(
   private EngineSnapshot<S, C, E> readSnapshot(ProcedureLogPaths.Snapshot stored)
       throws IOException {
     InputStream blocks = stored.form().read(storage, stored.path(), environment);
-    var header = new DataInputStream(blocks);
-    int version = header.readInt();
-    if (version != WITHOUT_SIDE && version != WITH_SIDE) {
-      throw new IOException(
-          "it has version %d, and we read only %d and %d"
-              .formatted(version, WITHOUT_SIDE, WITH_SIDE));
-    }
-    var position =
-        new ProcedureLogPosition(
-            header.readLong(), header.readLong(), header.readLong(), header.readUTF());
-    if (position.index() != stored.index()) {
-      throw new IOException("it is the snapshot of index " + position.index());
-    }
-    Side side = Side.ANY;
-    if (version == WITH_SIDE) {
-      side = header.readBoolean() ? Side.SECOND : Side.FIRST;
-    }
+    SnapshotHeader header = SnapshotHeader.read(blocks, stored.index());
     return new EngineSnapshot<>(
-        position, EngineSnapshotFormat.read(domain, retention, blocks), side);
+        header.position(), EngineSnapshotFormat.read(domain, retention, blocks), header.side());
   }
 }

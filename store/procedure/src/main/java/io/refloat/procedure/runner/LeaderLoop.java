@@ -48,6 +48,7 @@ final class LeaderLoop<S, C, E> {
   private final Metrics.Timer turns;
   private final Snapshotter<S, C, E> snapshotter;
   private final LogRescue<S, C, E> rescue;
+  private final LogSeparation separation;
 
   /** The ledger's clock less the environment's. */
   private final long clockOffset;
@@ -75,6 +76,7 @@ final class LeaderLoop<S, C, E> {
     this.clockOffset = claim.ledger().clock() - environment.nanos();
     this.snapshotter = new Snapshotter<>(context, claim);
     this.rescue = new LogRescue<>(context, claim, snapshotter);
+    this.separation = new LogSeparation(context, claim, snapshotter);
   }
 
   /**
@@ -88,7 +90,8 @@ final class LeaderLoop<S, C, E> {
     Optional<Resignation<S, C, E>> resignation = Optional.empty();
     try (probe;
         snapshotter;
-        rescue) {
+        rescue;
+        separation) {
       var core =
           new ProcedureExecutor<>(
               claim.ledger(), leader, credit, (where, bug) -> log.error("A bug in {}", where, bug));

@@ -39,6 +39,7 @@ final class Snapshotter<S, C, E> implements AutoCloseable {
   private volatile long durableIndex;
   private volatile boolean closed;
   private volatile boolean hasMetDamage;
+  private volatile boolean isAtWork;
 
   /** Where a restart would begin to read the log, once that is known. */
   private volatile @Nullable ProcedureLogPosition newest;
@@ -89,8 +90,17 @@ final class Snapshotter<S, C, E> implements AutoCloseable {
   void startAfresh() {
     newest = null;
     hasMetDamage = false;
+    hurry();
+  }
+
+  /** Makes the next snapshot now, or straight after the one that is under way. */
+  void hurry() {
     backlog.set(Long.MAX_VALUE / 2);
     due.raise();
+  }
+
+  boolean isAtWork() {
+    return isAtWork;
   }
 
   boolean isClosed() {
@@ -115,10 +125,12 @@ final class Snapshotter<S, C, E> implements AutoCloseable {
     try {
       due.await(FIRST_AFTER);
       while (!closed) {
+        isAtWork = true;
         backlog.set(0);
         while (!trySnapshot()) {
           context.environment().sleep(FIRST_AFTER);
         }
+        isAtWork = false;
         while (backlog.get() < dueAt && !closed) {
           due.await();
         }

@@ -17,6 +17,12 @@ record TwinWriter(LogWriter log, LogWriter twin) implements LogWriter {
   }
 
   @Override
+  public void placeAnew() {
+    log.placeAnew();
+    twin.placeAnew();
+  }
+
+  @Override
   public void trim(long before) {
     log.trim(before);
     twin.trim(before);

@@ -18,7 +18,8 @@ import picocli.CommandLine.Command;
     description = {
       "Verify the cluster's invariants, and change nothing. It is safe under load and in a recovery.",
       "Shards must cover each table exactly, each with one live owner or a recovery; every file and"
-          + " log that they need must exist; and no operation may have left anything half done.",
+          + " log that they need must exist; no operation may have left anything half done; and the"
+          + " coordinators' state must not depend on three disks.",
       "It exits with 1 for a violation, and with 3 if there is none but a caller claims a loss."
     },
     footer = "refloat check")
@@ -38,6 +39,7 @@ public final class CheckCommand extends ClientCommand {
             reply.getFiles(),
             reply.getLiveOperations(),
             List.copyOf(reply.getViolationsList()),
+            List.copyOf(reply.getWarningsList()),
             LossListing.of(reply.getLosses()));
     output().result(report, report::text);
     if (verdict == Verdict.VIOLATED) {
@@ -76,9 +78,11 @@ public final class CheckCommand extends ClientCommand {
       int files,
       int liveOperations,
       List<String> violations,
+      List<String> warnings,
       LossListing lost) {
     String text() {
       var lines = new ArrayList<>(violations);
+      warnings.forEach(warning -> lines.add("warning: " + warning));
       lines.add(
           "Checked %d shards, and %d files and logs%s"
               .formatted(shards, files, ok ? ": all is well." : "."));
