@@ -24,7 +24,7 @@ final class DecodedEntries {
     for (int i = 0; i < entries.size(); i++) {
       try {
         decoded.get(i).complete(state.beginReplay(entries.get(i).entry().batch().duplicate()));
-      } catch (RuntimeException e) {
+      } catch (RuntimeException | Error e) {
         decoded.get(i).completeExceptionally(e);
         return;
       }
@@ -36,6 +36,9 @@ final class DecodedEntries {
     try {
       return decoded.get(index).join();
     } catch (CompletionException e) {
+      if (e.getCause() instanceof Error fatal) {
+        throw fatal;
+      }
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
   }

@@ -43,6 +43,8 @@ public final class GenerationFence {
         (path, fence) -> {
           if (fence.state() == CompletableFuture.State.SUCCESS) {
             ends.put(path, fence.resultNow());
+          } else if (fence.state() == CompletableFuture.State.FAILED) {
+            archive.failures().noteIfBug("fencing " + path, fence.exceptionNow());
           }
         });
     if (ends.isEmpty()) {
@@ -72,7 +74,7 @@ public final class GenerationFence {
         () -> {
           long end = archive.storage().fenceExistingLog(path).end();
           if (end < least) {
-            throw new IllegalStateException("it ends at entry " + end);
+            throw new LogGapException("it ends at entry " + end);
           }
           return end;
         },

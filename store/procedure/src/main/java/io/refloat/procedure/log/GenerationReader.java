@@ -23,14 +23,16 @@ final class GenerationReader implements AutoCloseable {
 
   private final SharedStorage storage;
   private final ProcedureLogPaths layout;
+  private final ReplayFailures failures;
   private final long generation;
   private StoragePath current;
   private long next;
   private @Nullable LogReader reader;
 
-  GenerationReader(SharedStorage storage, ProcedureLogPaths layout, long generation, long next) {
-    this.storage = storage;
-    this.layout = layout;
+  GenerationReader(ProcedureStore<?, ?, ?> archive, long generation, long next) {
+    this.storage = archive.storage();
+    this.layout = archive.layout();
+    this.failures = archive.failures();
     this.generation = generation;
     this.current = layout.log(generation);
     this.next = next;
@@ -94,6 +96,7 @@ final class GenerationReader implements AutoCloseable {
       return call.get();
     } catch (RuntimeException first) {
       StoragePath failed = current;
+      failures.noteIfBug("reading " + failed, first);
       if (Thread.currentThread().isInterrupted() || !turnToOther()) {
         throw first;
       }
@@ -102,6 +105,7 @@ final class GenerationReader implements AutoCloseable {
         log.warn("Reading {} in place of {}: {}", current, failed, first.getMessage());
         return result;
       } catch (RuntimeException second) {
+        failures.noteIfBug("reading " + current, second);
         turnTo(failed);
         throw GenerationFence.moreHopeful(first, second);
       }

@@ -41,7 +41,7 @@ final class HeldBackEntries {
   /**
    * Takes the next entry of the logs, and adds to {@code counting} those that it shows to count.
    *
-   * @throws IllegalStateException if something before it is missing
+   * @throws LogGapException if something before it is missing
    */
   void add(Placed next, List<Placed> counting) {
     carried.removeIf(it -> it.generation() != next.generation());
@@ -66,7 +66,7 @@ final class HeldBackEntries {
     }
     long due = released.entries() + held.size();
     if (index != due) {
-      throw new IllegalStateException("it has index " + index + " where " + due + " was due");
+      throw new LogGapException("it has index " + index + " where " + due + " was due");
     }
     held.addLast(next);
   }
@@ -80,8 +80,7 @@ final class HeldBackEntries {
     }
     // The indexes show no gap if an earlier generation's surplus stands in for what was missed.
     if (counting.getLast().generation() < mark.generation()) {
-      throw new IllegalStateException(
-          "entries of generation " + mark.generation() + " are missing");
+      throw new LogGapException("entries of generation " + mark.generation() + " are missing");
     }
     released = mark;
   }

@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A ledger that follows the logs, for one thread. A restart, a standby and the maker of snapshots
@@ -39,6 +41,7 @@ public final class LogReplayer<S, C, E> implements AutoCloseable {
   public record Inheritance<S, C, E>(
       EngineState<S, C, E> ledger, CommitMark committed, List<ByteBuffer> carried) {}
 
+  private static final Logger log = LoggerFactory.getLogger(LogReplayer.class);
   private static final Duration FENCED_READ_WAIT = Duration.ofMillis(100);
   private static final int LONG_STRETCH_BYTES = 64 << 10;
 
@@ -150,6 +153,9 @@ public final class LogReplayer<S, C, E> implements AutoCloseable {
     if (snapshot == null) {
       return false;
     }
+    if (gap != null) {
+      archive.failures().noteSkip(position.index(), snapshot.position().index(), gap);
+    }
     ledger = snapshot.ledger();
     sideOfSnapshot = snapshot.side();
     position = snapshot.position();
@@ -240,11 +246,18 @@ public final class LogReplayer<S, C, E> implements AutoCloseable {
     var counting = new ArrayList<Placed>();
     try {
       entries.forEach(it -> heldBack.add(it, counting));
-    } catch (IllegalStateException missing) {
+    } catch (LogGapException missing) {
       readAgainFromTwin(before, missing);
       return Found.PROGRESS;
     }
-    apply(counting);
+    try {
+      apply(counting);
+    } catch (RuntimeException e) {
+      // Its checksum was right, and its writer has applied it.
+      String what = "applying the entry of index " + position.index();
+      archive.failures().noteIfBug(what, e);
+      throw new IllegalStateException("a bug in " + what + ": " + e, e);
+    }
     if (entries.isEmpty()) {
       return Found.NOTHING;
     }
@@ -254,10 +267,14 @@ public final class LogReplayer<S, C, E> implements AutoCloseable {
   }
 
   /** An earlier log may have ended too soon, on disks that went back in time. */
-  private void readAgainFromTwin(CommitMark applied, IllegalStateException missing) {
+  private void readAgainFromTwin(CommitMark applied, LogGapException missing) {
     if (readAgainFor >= generation()) {
       throw missing;
     }
+    log.warn(
+        "Reading the twins before generation {}, which does not follow on: {}",
+        generation(),
+        missing.getMessage());
     readAgainFor = generation();
     readOnFromLedger(applied);
   }
@@ -285,9 +302,7 @@ public final class LogReplayer<S, C, E> implements AutoCloseable {
   }
 
   private GenerationReader readerOf(long generation) {
-    var opened =
-        new GenerationReader(
-            archive.storage(), archive.layout(), generation, entryAfterLedger(generation));
+    var opened = new GenerationReader(archive, generation, entryAfterLedger(generation));
     if (generation < readAgainFor) {
       opened.turnTo(archive.layout().twin(generation));
     }

@@ -53,7 +53,7 @@ public record ProcedureLogEntry(
   static ProcedureLogEntry decode(byte[] bytes) {
     var in = ByteBuffer.wrap(bytes);
     if (bytes.length < FIXED_BYTES || in.getInt() != checksum(bytes)) {
-      throw new IllegalArgumentException("its checksum is wrong");
+      throw new LogGapException("its checksum is wrong");
     }
     byte version = in.get();
     if (version != WITHOUT_MARK && version != WITH_MARK) {

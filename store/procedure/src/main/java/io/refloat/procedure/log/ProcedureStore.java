@@ -37,6 +37,10 @@ public record ProcedureStore<S, C, E>(
     return storage.generation(layout.counter());
   }
 
+  ReplayFailures failures() {
+    return new ReplayFailures(environment.metrics());
+  }
+
   /** Begins to watch whether its storage answers. */
   public StorageProbe probe(Environment environment) {
     return new StorageProbe(storage, environment);
@@ -171,6 +175,7 @@ public record ProcedureStore<S, C, E>(
           log.warn("Passing over the snapshot {}: {}", newest.path(), trouble.getMessage());
           outOfReach.add(trouble);
         } else {
+          failures().noteIfBug("reading the snapshot " + newest.path(), e);
           log.warn("Passing over the damaged snapshot {}", newest.path(), e);
         }
       }

@@ -2,6 +2,7 @@ package io.refloat.procedure.runner;
 
 import io.refloat.procedure.log.ProcedureLogPosition;
 import io.refloat.procedure.log.ProcedureStore;
+import io.refloat.storage.StorageException;
 import io.refloat.storage.StoragePath;
 import java.time.Duration;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * Watches for the loss of a log or snapshot. The active process's ledger may then be the only copy
@@ -70,7 +72,8 @@ final class LogRescue<S, C, E> implements AutoCloseable {
         try {
           saveIfAnyIsLost();
         } catch (RuntimeException | ExecutionException e) {
-          log.debug("Cannot look for losses in the procedure log, or make up for them", e);
+          log.atLevel(e instanceof StorageException ? Level.DEBUG : Level.WARN)
+              .log("Cannot look for losses in the procedure log, or make up for them", e);
         }
         context.environment().sleep(BETWEEN_LOOKS);
       }

@@ -12,6 +12,7 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Each note wakes itself as a key. Procedures are stored by number, so they may hold lambdas. */
@@ -19,6 +20,8 @@ public final class LabDomain implements Domain<Lab, String, String> {
   private final List<Procedure<Lab, String, String>> procedures = new ArrayList<>();
 
   private final Predicate<Lab> mayTwinLog;
+
+  private Consumer<List<String>> beforeReplay = _ -> {};
 
   public LabDomain() {
     this(_ -> true);
@@ -31,6 +34,17 @@ public final class LabDomain implements Domain<Lab, String, String> {
   /** One that has a single log until that note is made. */
   public static LabDomain twinningAfter(String note) {
     return new LabDomain(lab -> lab.notes().contains(note));
+  }
+
+  /** For a bug that only replay has. */
+  public void beforeEachReplay(Consumer<List<String>> hook) {
+    beforeReplay = hook;
+  }
+
+  @Override
+  public void replay(Lab lab, List<String> notes) {
+    beforeReplay.accept(notes);
+    Domain.super.replay(lab, notes);
   }
 
   @Override
