@@ -19,5 +19,5 @@ All of it was reading and simulation. Nothing was run on real processes.
 
 ## Leads that were not staged
 
-- A standby that has read a log to its fenced end goes on to a failed taker's empty generation, and does not look at the twin. If only that log's disks have gone back in time, the twin's last records may be passed over.
+- A standby that has read a log to its fenced end goes on to a failed taker's empty generation, and does not look at the twin. If only that log's disks have gone back in time, the twin's last records may be passed over. [That was later shown, and fixed](../bugs/takeover-passed-over-the-twin.md).
 - A sector counts as bad for a minute if it fails twice within 30 minutes and nothing reads it between. Two passing errors could then be given up by an operator's order.

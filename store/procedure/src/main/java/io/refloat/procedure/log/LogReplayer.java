@@ -183,6 +183,10 @@ public final class LogReplayer<S, C, E> implements AutoCloseable {
 
   /** Fences every generation before {@code successor}, and reads each to its end. */
   public void finishBefore(long successor, GenerationFence fence) {
+    // Only a later entry shows that the end of one log was the end of its twin too.
+    if (lastRead.generation() < generation()) {
+      readOnFromLedger(heldBack.released());
+    }
     GenerationReader fenced = null;
     Map<StoragePath, Long> ends = Map.of();
     while (generation() < successor) {

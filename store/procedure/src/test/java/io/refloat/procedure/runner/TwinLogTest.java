@@ -138,6 +138,28 @@ class TwinLogTest {
         });
   }
 
+  /** The failed taker has fenced the short log, so that a reader finds its end and moves on. */
+  @ParameterizedTest
+  @CsvSource({"0, 0", "0, 3", "1, 3"})
+  void norDoesItBehindTheEmptyGenerationOfATakerThatFailed(int side, int entriesLeft) {
+    Simulation.run(
+        1,
+        simulation -> {
+          var fleet = new Fleet(simulation, NEVER);
+          Member first = fleet.startActive("a");
+          for (int i = 0; i < 9; i++) {
+            first.note("note " + i);
+          }
+          first.node().kill();
+          fleet.storage.loseEnd(logOf(1, side), entriesLeft);
+          fleet.storage.createLog(logOf(2, 0)).close();
+          fleet.storage.advanceGeneration(LAYOUT.counter(), 1);
+          LAYOUT.logsOf(1).forEach(fleet.storage::fenceLog);
+
+          assertThat(fleet.start("b").notes()).hasSize(10);
+        });
+  }
+
   @Test
   void eachEntryNeedBeSoundInOnlyOne() {
     Simulation.run(

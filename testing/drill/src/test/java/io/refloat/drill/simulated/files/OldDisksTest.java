@@ -155,6 +155,23 @@ class OldDisksTest {
         });
   }
 
+  /** Starved nodes poll less often, which must not put off the record, even as that begins. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 40, 80, 120, 240, 480, 720})
+  void alsoOnNodesThatAreShortOfProcessors(int starvedForMillis) {
+    run(
+        it -> {
+          LogWriter writer = it.startLog(LOG, 5);
+          it.service.simulation.showSlowdown(20);
+          it.driver.sleep(Duration.ofMillis(starvedForMillis));
+          List<FileNodeHost> old = it.service.fileNodes.subList(0, 2);
+          loseTheSixthEntryInAPowerCut(it, writer, old, SECOND.dividedBy(4));
+          start(old);
+
+          assertRefused(it);
+        });
+  }
+
   @Test
   void butNotWhileTheThirdNodeRunsOnASlowDisk() {
     run(
