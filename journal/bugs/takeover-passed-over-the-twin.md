@@ -1,6 +1,6 @@
 # A takeover passed over the twin's last records
 
-Status: fixed.
+Id: TL4. Status: fixed.
 
 Found by: [an independent test of the twin log](../runs/twin-log-and-giving-up.md), as a lead from reading. It was staged later, in the simulation.
 

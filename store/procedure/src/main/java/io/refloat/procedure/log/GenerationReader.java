@@ -27,6 +27,7 @@ final class GenerationReader implements AutoCloseable {
   private final long generation;
   private StoragePath current;
   private long next;
+  private boolean shunsLog;
   private @Nullable LogReader reader;
 
   GenerationReader(ProcedureStore<?, ?, ?> archive, long generation, long next) {
@@ -51,6 +52,23 @@ final class GenerationReader implements AutoCloseable {
     return current;
   }
 
+  /** Whether it reads the twin because the log has failed, here or in an earlier generation. */
+  boolean shunsLog() {
+    return shunsLog;
+  }
+
+  /** Begins with the twin, if there is one. */
+  void shunLog() {
+    shunsLog = true;
+    if (!isOnTwin()) {
+      turnToOther();
+    }
+  }
+
+  boolean isOnTwin() {
+    return current.equals(layout.twin(generation));
+  }
+
   /** The entries that came within {@code wait}; or nothing, at the end of a fenced log. */
   Optional<List<Placed>> read(Duration wait) {
     return withEither(() -> readCurrent(wait));
@@ -67,7 +85,7 @@ final class GenerationReader implements AutoCloseable {
   /** False if there is no other. A twin that is missing is never taken for an empty one. */
   boolean turnToOther() {
     StoragePath twin = layout.twin(generation);
-    if (current.equals(twin)) {
+    if (isOnTwin()) {
       turnTo(layout.log(generation));
     } else if (storage.list(twin.name(), "", 1).contains(twin)) {
       turnTo(twin);
@@ -103,6 +121,7 @@ final class GenerationReader implements AutoCloseable {
       try {
         T result = call.get();
         log.warn("Reading {} in place of {}: {}", current, failed, first.getMessage());
+        shunsLog = isOnTwin();
         return result;
       } catch (RuntimeException second) {
         failures.noteIfBug("reading " + current, second);

@@ -12,6 +12,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -47,6 +49,10 @@ public final class LogReplayer<S, C, E> implements AutoCloseable {
 
   private final ProcedureStore<S, C, E> archive;
   private final IntConsumer onRecords;
+
+  /** Of the generations that may have to be read again, whether the first end met was the twin's. */
+  private final NavigableMap<Long, Boolean> endedInTwin = new TreeMap<>();
+
   private EngineState<S, C, E> ledger;
   private Side sideOfSnapshot;
   private ProcedureLogPosition position;
@@ -141,10 +147,21 @@ public final class LogReplayer<S, C, E> implements AutoCloseable {
     reader.turnToOther();
   }
 
-  /** Moves on from the end of one log to the next, which the counter must have reached. */
+  /**
+   * Moves on from the end of one log to the next, which the counter must have reached. The logs lie
+   * on one side, so after one has failed the twins come first: each failure can take many seconds.
+   */
   public void nextLog() {
+    GenerationReader ended = reader;
     close();
-    reader = readerOf(generation() + 1);
+    endedInTwin.headMap(position.generation()).clear();
+    if (ended.generation() >= readAgainFor) {
+      endedInTwin.put(ended.generation(), ended.isOnTwin());
+    }
+    reader = readerOf(ended.generation() + 1);
+    if (ended.shunsLog() && generation() >= readAgainFor) {
+      reader.shunLog();
+    }
   }
 
   /** Takes the place of a snapshot that is ahead, if there is one. */
@@ -251,7 +268,7 @@ public final class LogReplayer<S, C, E> implements AutoCloseable {
     try {
       entries.forEach(it -> heldBack.add(it, counting));
     } catch (LogGapException missing) {
-      readAgainFromTwin(before, missing);
+      readAgainFromOthers(before, missing);
       return Found.PROGRESS;
     }
     try {
@@ -271,12 +288,12 @@ public final class LogReplayer<S, C, E> implements AutoCloseable {
   }
 
   /** An earlier log may have ended too soon, on disks that went back in time. */
-  private void readAgainFromTwin(CommitMark applied, LogGapException missing) {
+  private void readAgainFromOthers(CommitMark applied, LogGapException missing) {
     if (readAgainFor >= generation()) {
       throw missing;
     }
     log.warn(
-        "Reading the twins before generation {}, which does not follow on: {}",
+        "Reading the other logs before generation {}, which does not follow on: {}",
         generation(),
         missing.getMessage());
     readAgainFor = generation();
@@ -307,7 +324,7 @@ public final class LogReplayer<S, C, E> implements AutoCloseable {
 
   private GenerationReader readerOf(long generation) {
     var opened = new GenerationReader(archive, generation, entryAfterLedger(generation));
-    if (generation < readAgainFor) {
+    if (generation < readAgainFor && !endedInTwin.getOrDefault(generation, false)) {
       opened.turnTo(archive.layout().twin(generation));
     }
     return opened;

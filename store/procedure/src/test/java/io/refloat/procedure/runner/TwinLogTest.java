@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.refloat.procedure.NotActiveException;
 import io.refloat.procedure.lab.LabDomain;
 import io.refloat.procedure.runner.Fleet.Member;
+import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
 import io.refloat.storage.StoragePath;
 import io.refloat.storage.memory.Faults;
@@ -19,6 +20,7 @@ import io.refloat.storage.memory.Faults.Call;
 import io.refloat.storage.memory.Faults.Fate;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -158,6 +160,58 @@ class TwinLogTest {
 
           assertThat(fleet.start("b").notes()).hasSize(10);
         });
+  }
+
+  @Test
+  void aSilentSideIsWaitedForOnceAndNotInEachGeneration() {
+    Simulation.run(
+        1,
+        simulation -> {
+          var fleet = new Fleet(simulation, NEVER);
+          for (int term = 0; term < 6; term++) {
+            fleet.startActive("a").node().kill();
+          }
+          Duration start = simulation.elapsed();
+          Member last = fleet.start("a", node -> silencingTheLogsUpTo(6, node));
+
+          assertThat(last.notes()).hasSize(6);
+          assertThat(simulation.elapsed().minus(start)).isLessThan(ofSeconds(30));
+        });
+  }
+
+  /** The failed read makes the standby go on with the twins, and the second of those is short. */
+  @Test
+  void aReaderOfTheTwinsTurnsBackToTheLogIfOneEndedTooSoon() {
+    Simulation.run(
+        1,
+        simulation -> {
+          var fleet = new Fleet(simulation, NEVER);
+          fleet.startActive("a").node().kill();
+          Member second = fleet.startActive("a");
+          for (int i = 0; i < 9; i++) {
+            second.note("note " + i);
+          }
+          second.node().kill();
+          fleet.startActive("a").node().kill();
+          fleet.storage.loseCopies(logOf(1, 0), false);
+          fleet.storage.loseEnd(logOf(2, 1), 5);
+
+          assertThat(fleet.start("a").notes()).hasSize(12);
+        });
+  }
+
+  /** Each call on them fails after as long as storage would retry. */
+  private static Faults silencingTheLogsUpTo(long generation, SimulatedNode caller) {
+    return (call, name) -> {
+      boolean isSilent =
+          (call == Call.READ_LOG || call == Call.FENCE)
+              && LongStream.rangeClosed(1, generation)
+                  .anyMatch(it -> name.equals(logOf(it, 0).name()));
+      if (isSilent) {
+        caller.sleep(ofSeconds(15));
+      }
+      return isSilent ? new Fate.Refuse() : Fate.PROMPT;
+    };
   }
 
   @Test
