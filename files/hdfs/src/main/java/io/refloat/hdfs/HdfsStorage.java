@@ -2,6 +2,7 @@ package io.refloat.hdfs;
 
 import io.refloat.environment.Backoff;
 import io.refloat.environment.Environment;
+import io.refloat.hdfs.log.HdfsCopyMap;
 import io.refloat.hdfs.log.HdfsFence;
 import io.refloat.hdfs.log.HdfsLogReader;
 import io.refloat.hdfs.log.HdfsLogWriter;
@@ -15,6 +16,7 @@ import io.refloat.hdfs.names.InodeLocator;
 import io.refloat.hdfs.names.LeaseLimit;
 import io.refloat.hdfs.names.NameListing;
 import io.refloat.hdfs.names.StoreRoot;
+import io.refloat.storage.CopyMap;
 import io.refloat.storage.FencedLog;
 import io.refloat.storage.FileReader;
 import io.refloat.storage.FileWriter;
@@ -65,6 +67,7 @@ public final class HdfsStorage implements SharedStorage {
   private final GenerationCounters counters;
   private final Set<HdfsLogWriter> writers = ConcurrentHashMap.newKeySet();
   private final HdfsSpace space;
+  private final CopyMap copyMap;
   private final SegmentRecovery recovery;
   private final StartupCheck startupCheck;
   private final Thread tidier;
@@ -95,6 +98,7 @@ public final class HdfsStorage implements SharedStorage {
     this.root = new StoreRoot(tree, environment, address, folder);
     this.counters = new GenerationCounters(root);
     this.space = new HdfsSpace(root, folder, configuration, environment);
+    this.copyMap = new HdfsCopyMap(root, space::get);
     this.recovery = new SegmentRecovery(root, environment, THREADS);
     this.startupCheck =
         new StartupCheck(root, folder, new TrialFence(root, recovery, environment, THREADS));
@@ -227,6 +231,11 @@ public final class HdfsStorage implements SharedStorage {
   @Override
   public List<String> addresses() {
     return List.of(address.toString());
+  }
+
+  @Override
+  public Optional<CopyMap> copyMap() {
+    return Optional.of(copyMap);
   }
 
   @Override

@@ -2,6 +2,8 @@ package io.refloat.hdfs;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.refloat.storage.CopyMap;
+import io.refloat.storage.CopyMap.HeldRange;
 import io.refloat.storage.FileWriter;
 import io.refloat.storage.LogWriter;
 import io.refloat.storage.SharedStorage;
@@ -43,6 +45,35 @@ class HdfsSidesTest {
       assertThat(holders.getFirst()).hasSize(3).doesNotContainAnyElementsOf(holders.getLast());
       assertThat(holders.getLast().stream().map(DatanodeInfo::getNetworkLocation).distinct())
           .hasSize(3);
+    }
+  }
+
+  @Test
+  void theMapOfCopiesFollowsALogThatIsPlacedAnewAndTrimmed(@TempDir Path disks) throws IOException {
+    try (var hdfs = new TestHdfs(disks, List.of("a1", "a2", "b1", "c1"), Map.of());
+        SharedStorage storage = hdfs.connect()) {
+      CopyMap copies = storage.copyMap().orElseThrow();
+      var path = new StoragePath("log");
+      assertThat(copies.hasMoreNodesThanCopies()).isTrue();
+      assertThat(copies.rangesOf(path)).containsExactly(HeldRange.MISSING);
+      try (LogWriter log = storage.createLog(path, Side.FIRST)) {
+        log.append(new byte[1]).join();
+        List<HeldRange> before = copies.rangesOf(path);
+        assertThat(before.getLast().isOpen()).isTrue();
+        assertThat(before.getLast().nodes()).hasSizeBetween(2, 3);
+
+        // A spare that is worse than the segment in use is passed over, so ask until one is not.
+        while (copies.rangesOf(path).getLast().first() == before.getLast().first()) {
+          log.placeAnew();
+          log.append(new byte[1]).join();
+        }
+        long first = copies.rangesOf(path).getLast().first();
+        log.trim(first);
+
+        assertThat(copies.rangesOf(path).getFirst()).isEqualTo(new HeldRange(0, first, Set.of()));
+      }
+      storage.fenceLog(path);
+      assertThat(copies.rangesOf(path)).noneMatch(HeldRange::isOpen);
     }
   }
 

@@ -17,6 +17,9 @@ public interface CopyMap {
     /** The end of a range that may still grow. */
     public static final long OPEN = Long.MAX_VALUE;
 
+    /** All of a name that is free. */
+    public static final HeldRange MISSING = new HeldRange(0, OPEN, Set.of());
+
     public boolean isOpen() {
       return end == OPEN;
     }
@@ -24,13 +27,13 @@ public interface CopyMap {
 
   /**
    * The parts of a file or log that have any data. A log's newest part may be left out for its
-   * first second. A name that is free has one open range, which no node holds.
+   * first second. A name that is free has only {@link HeldRange#MISSING}.
    */
   List<HeldRange> rangesOf(StoragePath path);
 
-  /** How many nodes may hold copies, dead or alive. */
-  int nodeCount();
+  /** Counting every node that may hold copies, dead or alive. */
+  boolean hasMoreNodesThanCopies();
 
-  /** How many of them answer promptly and have room, so that new copies would go there. */
+  /** How many nodes answer promptly and have room, so that new copies would go there. */
   int fitNodeCount();
 }

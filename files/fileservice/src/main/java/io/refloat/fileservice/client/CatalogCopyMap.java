@@ -20,13 +20,12 @@ record CatalogCopyMap(NodeDirectory nodes, NamespaceClient names) implements Cop
     if (entry.hasLog()) {
       return rangesOf(entry.getLog());
     }
-    return List.of(
-        entry.hasFile() ? sealed(entry.getFile()) : new HeldRange(0, HeldRange.OPEN, Set.of()));
+    return List.of(entry.hasFile() ? sealed(entry.getFile()) : HeldRange.MISSING);
   }
 
   @Override
-  public int nodeCount() {
-    return (int) nodes.unretired().count();
+  public boolean hasMoreNodesThanCopies() {
+    return nodes.unretired().count() > COPIES;
   }
 
   @Override

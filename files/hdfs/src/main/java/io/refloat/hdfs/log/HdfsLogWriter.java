@@ -104,6 +104,12 @@ public final class HdfsLogWriter implements LogWriter {
   }
 
   @Override
+  public void placeAnew() {
+    chain.placeAnew();
+    work.raise();
+  }
+
+  @Override
   public void trim(long before) {
     try {
       chain.trim(before);

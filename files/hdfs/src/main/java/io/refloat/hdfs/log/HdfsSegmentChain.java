@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 /**
  * The writer's side of a log's segments. It syncs each batch to the last one, and adds another when
  * that is full, broken or slow: Hadoop's client would wait far longer for a silent DataNode than
- * the coordinator waits for a server. For one thread, except {@link #trim}.
+ * the coordinator waits for a server. For one thread, except {@link #trim} and {@link #placeAnew}.
  */
 final class HdfsSegmentChain {
   private static final Logger log = LoggerFactory.getLogger(HdfsSegmentChain.class);
@@ -51,6 +51,7 @@ final class HdfsSegmentChain {
   private long added;
   private long searchedNanos;
   private volatile boolean closed;
+  private volatile boolean wantsNewPlace;
 
   /** The file of {@link #current}, even before it is known to be in the log. */
   private @Nullable SegmentFile currentFile;
@@ -116,15 +117,23 @@ final class HdfsSegmentChain {
       return;
     }
     searchedNanos = environment.nanos();
-    if (!last.isUsable() || last.isFull() || spare.isBetterThan(last)) {
+    boolean isWanted = wantsNewPlace && !last.isBetterThan(spare);
+    wantsNewPlace = false;
+    if (isWanted || !last.isUsable() || last.isFull() || spare.isBetterThan(last)) {
       move(last, spare, first, searchedNanos);
     } else {
       threads.execute(spare::discard);
     }
   }
 
+  /** Has {@link #improve} take the next spare, unless that is worse. */
+  void placeAnew() {
+    wantsNewPlace = true;
+  }
+
   private boolean wantsBetter(SegmentPipeline pipeline) {
-    return !pipeline.isUsable()
+    return wantsNewPlace
+        || !pipeline.isUsable()
         || (pipeline.couldBeBetter()
             && environment.since(searchedNanos).compareTo(SEARCH_EVERY) > 0);
   }

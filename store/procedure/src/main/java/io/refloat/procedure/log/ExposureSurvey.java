@@ -35,7 +35,7 @@ public final class ExposureSurvey {
     public String toString() {
       return "the coordinators' state would be lost with the disks of "
           + String.join(", ", nodes)
-          + (isCurable ? "" : ", and too few other file nodes are healthy and have room");
+          + (isCurable ? "" : ", and too few other nodes of storage are healthy and have room");
     }
   }
 
@@ -63,7 +63,7 @@ public final class ExposureSurvey {
 
   /** Nothing is promised, and so nothing found, with no twin or no more nodes than copies. */
   public Optional<Exposure> look(long activeGeneration) {
-    if (copies.nodeCount() <= CopyMap.COPIES || !layout.twins(storage).contains(activeGeneration)) {
+    if (!copies.hasMoreNodesThanCopies() || !layout.twins(storage).contains(activeGeneration)) {
       return Optional.empty();
     }
     StateSources sources = sources(activeGeneration);

@@ -50,7 +50,9 @@ public final class LogReplayer<S, C, E> implements AutoCloseable {
   private final ProcedureStore<S, C, E> archive;
   private final IntConsumer onRecords;
 
-  /** Of the generations that may have to be read again, whether the first end met was the twin's. */
+  /**
+   * Of the generations that may have to be read again, whether the first end met was the twin's.
+   */
   private final NavigableMap<Long, Boolean> endedInTwin = new TreeMap<>();
 
   private EngineState<S, C, E> ledger;

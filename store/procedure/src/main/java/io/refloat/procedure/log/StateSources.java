@@ -1,5 +1,6 @@
 package io.refloat.procedure.log;
 
+import io.refloat.storage.CopyMap;
 import io.refloat.storage.CopyMap.HeldRange;
 import java.util.Comparator;
 import java.util.List;
@@ -43,7 +44,7 @@ record StateSources(List<Start> starts, NavigableMap<Long, Logs> generations) {
                 .flatMap(logs -> Stream.concat(logs.log().stream(), logs.twin().stream())))
         .map(HeldRange::nodes)
         .distinct()
-        .filter(nodes -> !survives(nodes))
+        .filter(nodes -> nodes.size() <= CopyMap.COPIES && !survives(nodes))
         .map(nodes -> nodes.stream().sorted().toList())
         .min(Comparator.comparing(List::toString));
   }
