@@ -17,6 +17,7 @@ import org.slf4j.LoggerFactory;
 final class LogSeparation implements AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(LogSeparation.class);
   private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(2);
+  private static final int MOST_STRETCH = 4;
 
   /** A cure takes up to four steps, and placement draws at random where the sides cannot decide. */
   private static final int PROMPT_STEPS = 10;
@@ -48,7 +49,7 @@ final class LogSeparation implements AutoCloseable {
   private void run(ExposureSurvey survey) {
     try {
       while (!snapshotter.isClosed()) {
-        environment.sleep(BETWEEN_LOOKS);
+        environment.sleep(environment.stretched(BETWEEN_LOOKS, exposedLooks > 0 ? 1 : MOST_STRETCH));
         try {
           survey
               .look(claim.generation())
