@@ -33,6 +33,9 @@ public enum Feature {
   /** Tables that are disabled or read-only, or have attributes. */
   TABLE_SETTINGS(11),
 
+  /** An operation with conditions on its table, or that ends by enabling it. */
+  OPERATION_CONDITIONS(13),
+
   // Changes, conditions and filters
 
   /** Tombstones that hide a range of time. */
@@ -100,6 +103,9 @@ public enum Feature {
 
   /** A large table is cloned and removed a slice of its shards at a time. */
   TABLES_IN_SLICES(13),
+
+  /** A restored table's schema says how far the time had stepped where it came from. */
+  INHERITED_SHIFT(13),
 
   // Files, garbage and room
 
