@@ -49,7 +49,8 @@ final class LogSeparation implements AutoCloseable {
   private void run(ExposureSurvey survey) {
     try {
       while (!snapshotter.isClosed()) {
-        environment.sleep(environment.stretched(BETWEEN_LOOKS, exposedLooks > 0 ? 1 : MOST_STRETCH));
+        environment.sleep(
+            environment.stretched(BETWEEN_LOOKS, exposedLooks > 0 ? 1 : MOST_STRETCH));
         try {
           survey
               .look(claim.generation())
