@@ -8,7 +8,10 @@ import io.refloat.hbase.call.Call;
 import io.refloat.hbase.call.Work;
 import io.refloat.hbase.mapping.Failures;
 import io.refloat.hbase.mapping.KeyValues;
+import io.refloat.hbase.write.DeleteMarkers;
+import io.refloat.protocol.Limits;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,7 +19,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.hadoop.hbase.Cell;
+import org.apache.hadoop.hbase.client.Append;
 import org.apache.hadoop.hbase.client.CheckAndMutate;
+import org.apache.hadoop.hbase.client.CheckAndMutateResult;
+import org.apache.hadoop.hbase.client.Delete;
+import org.apache.hadoop.hbase.client.Increment;
 import org.apache.hadoop.hbase.client.Mutation;
 import org.apache.hadoop.hbase.client.Result;
 import org.apache.hadoop.hbase.client.Row;
@@ -30,6 +39,9 @@ import org.jspecify.annotations.Nullable;
 public final class BatchRun {
   private static final int ACTIONS_OF_A_PART = 8_192;
   private static final long BYTES_OF_A_PART = 8 << 20;
+
+  /** Half of what a shard remembers for retries. One that needs a forgotten value would fail. */
+  private static final long RETURNED_BYTES_OF_A_PART = 16 << 20;
 
   /** Is told once of each action, unless the call ends first. */
   public interface Outcomes {
@@ -45,6 +57,7 @@ public final class BatchRun {
   private final Call call;
   private final List<? extends Row> actions;
   private final Outcomes outcomes;
+  private final DeleteMarkers markers;
   private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
 
   /** Rows whose later actions are not sent, since they could overtake one that may yet happen. */
@@ -53,7 +66,12 @@ public final class BatchRun {
   private final AtomicInteger rowsRunning = new AtomicInteger();
   private int begun;
 
-  private BatchRun(Call call, List<? extends Row> actions, Outcomes outcomes) {
+  /** Of those that appends have returned, or -1. */
+  private final AtomicLong largestValues = new AtomicLong(-1);
+
+  private BatchRun(
+      Call call, List<? extends Row> actions, Outcomes outcomes, DeleteMarkers markers) {
+    this.markers = markers;
     this.call = call;
     this.actions = actions;
     this.outcomes = outcomes;
@@ -61,8 +79,14 @@ public final class BatchRun {
 
   /** The list must not change. */
   public static Work<Boolean> of(List<? extends Row> actions, Outcomes outcomes) {
+    return of(actions, outcomes, new DeleteMarkers());
+  }
+
+  /** For one of a series of batches, which share their {@code markers}. */
+  public static Work<Boolean> of(
+      List<? extends Row> actions, Outcomes outcomes, DeleteMarkers markers) {
     return call -> {
-      var run = new BatchRun(call, actions, outcomes);
+      var run = new BatchRun(call, actions, outcomes, markers);
       run.beginPart();
       return run.ended;
     };
@@ -71,18 +95,32 @@ public final class BatchRun {
   private void beginPart() {
     Map<ByteString, RowSteps> rows = new LinkedHashMap<>();
     int until = (int) Math.min(actions.size(), (long) begun + ACTIONS_OF_A_PART);
-    for (long bytes = 0; begun < until && bytes < BYTES_OF_A_PART; begun++) {
+    int deltas = 0;
+    long appendsLeft = appendsOfAPart();
+    for (long bytes = 0; begun < until && bytes < BYTES_OF_A_PART && appendsLeft > 0; begun++) {
       Row action = actions.get(begun);
       rows.computeIfAbsent(KeyValues.wrap(action.getRow()), it -> new RowSteps())
-          .add(begun, action);
+          .add(begun, markers.applyTo(action), deltas);
+      deltas += action instanceof Increment || action instanceof Append ? 1 : 0;
       bytes += bytesOf(action);
+      appendsLeft -= returnsValues(action) ? 1 : 0;
     }
     rowsRunning.set(rows.size());
     if (rows.isEmpty()) {
       ended.complete(true);
     } else {
+      markers.keepOnlyFor(actions.get(begun - 1).getRow());
       call.sendTogether(() -> beginRows(rows));
     }
+  }
+
+  /** Until one has been answered, each may return as much as any can. */
+  private long appendsOfAPart() {
+    long largest = largestValues.get();
+    return RETURNED_BYTES_OF_A_PART
+        / (largest < 0
+            ? Limits.MAX_RETURNED_BYTES
+            : Math.min(largest + 1, Limits.MAX_RETURNED_BYTES));
   }
 
   /** Most steps are one change, and need no futures but the client's. */
@@ -152,7 +190,20 @@ public final class BatchRun {
 
   private void succeed(RowSteps.Step step, Object answer) {
     for (RowSteps.Placed member : step.members()) {
+      if (member.action() instanceof Delete delete) {
+        markers.note(delete);
+      } else if (returnsValues(member.action())) {
+        noteValuesOf(
+            answer instanceof CheckAndMutateResult checked ? checked.getResult() : (Result) answer);
+      }
       outcomes.succeeded(member.index(), answer);
+    }
+  }
+
+  private void noteValuesOf(@Nullable Result result) {
+    if (result != null && !result.isEmpty()) {
+      long bytes = Arrays.stream(result.rawCells()).mapToLong(Cell::getValueLength).sum();
+      largestValues.accumulateAndGet(bytes, Math::max);
     }
   }
 
@@ -172,6 +223,16 @@ public final class BatchRun {
     return !(failure instanceof RefloatException ours)
         || (ours.code() == RefloatException.Code.INVALID
             && ours.effect() == RefloatException.Effect.NONE);
+  }
+
+  private static boolean returnsValues(Row action) {
+    if (action instanceof CheckAndMutate request) {
+      return returnsValues(request.getAction());
+    }
+    if (action instanceof RowMutations several) {
+      return several.getMutations().stream().anyMatch(BatchRun::returnsValues);
+    }
+    return action instanceof Append append && append.isReturnResults();
   }
 
   private static long bytesOf(Row action) {

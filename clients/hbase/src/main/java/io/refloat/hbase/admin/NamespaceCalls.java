@@ -2,6 +2,7 @@ package io.refloat.hbase.admin;
 
 import com.google.protobuf.ByteString;
 import io.refloat.client.Admin;
+import io.refloat.client.Cells;
 import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatException;
@@ -22,6 +23,7 @@ import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.NamespaceExistException;
 import org.apache.hadoop.hbase.NamespaceNotFoundException;
 import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.security.AccessDeniedException;
 import org.apache.hadoop.hbase.util.Bytes;
 
 /**
@@ -49,8 +51,10 @@ final class NamespaceCalls {
   }
 
   public void modifyNamespace(NamespaceDescriptor namespace) throws IOException {
-    getNamespaceDescriptor(namespace.getName());
-    write(rowOf(namespace));
+    if (!write(rowOf(namespace).onlyIfAny(Cells.NEWEST))) {
+      getNamespaceDescriptor(namespace.getName()); // it may exist by its tables alone
+      write(rowOf(namespace));
+    }
   }
 
   public void deleteNamespace(String name) throws IOException {
@@ -62,7 +66,9 @@ final class NamespaceCalls {
       throw new DoNotRetryIOException(
           "Only empty namespaces can be removed. Namespace " + name + " has tables.");
     }
-    write(RowChange.of(name).deleteRow());
+    if (!write(RowChange.of(name).deleteRow().onlyIfAny(Cells.NEWEST))) {
+      throw new NamespaceNotFoundException(name);
+    }
   }
 
   public NamespaceDescriptor getNamespaceDescriptor(String name) throws IOException {
@@ -74,22 +80,11 @@ final class NamespaceCalls {
   }
 
   /** A caller that may not read the list of namespaces is left to its grants on tables. */
-  void requireFor(TableName table) throws IOException {
-    String name = table.getNamespaceAsString();
-    if (!all().containsKey(name) && cluster.ask(NamespaceCalls::mayList)) {
-      throw new NamespaceNotFoundException(name);
-    }
-  }
-
-  private static boolean mayList(Admin admin) {
+  void require(String name) throws IOException {
     try {
-      admin.table(TABLE);
-      return true;
-    } catch (RefloatException e) {
-      if (e.code() != Code.NOT_FOUND && e.code() != Code.PERMISSION_DENIED) {
-        throw e;
-      }
-      return e.code() == Code.NOT_FOUND;
+      getNamespaceDescriptor(name);
+    } catch (AccessDeniedException leftToItsGrants) {
+      // It is refused next, unless it owns tables of that namespace.
     }
   }
 
@@ -142,8 +137,17 @@ final class NamespaceCalls {
         });
   }
 
+  /** Throws for a caller that may not read it, which a list of tables would just not show it to. */
   private static boolean hasTable(Admin admin) {
-    return admin.tables().stream().anyMatch(it -> it.name().equals(TABLE));
+    try {
+      admin.table(TABLE);
+      return true;
+    } catch (RefloatException e) {
+      if (e.code() != Code.NOT_FOUND) {
+        throw e;
+      }
+      return false;
+    }
   }
 
   private static void createTable(Admin admin) {

@@ -23,14 +23,17 @@ final class GenerationReader implements AutoCloseable {
 
   private final SharedStorage storage;
   private final ProcedureLogPaths layout;
+  private final ReplayFailures failures;
   private final long generation;
   private StoragePath current;
   private long next;
+  private boolean shunsLog;
   private @Nullable LogReader reader;
 
-  GenerationReader(SharedStorage storage, ProcedureLogPaths layout, long generation, long next) {
-    this.storage = storage;
-    this.layout = layout;
+  GenerationReader(ProcedureStore<?, ?, ?> archive, long generation, long next) {
+    this.storage = archive.storage();
+    this.layout = archive.layout();
+    this.failures = archive.failures();
     this.generation = generation;
     this.current = layout.log(generation);
     this.next = next;
@@ -49,6 +52,23 @@ final class GenerationReader implements AutoCloseable {
     return current;
   }
 
+  /** Whether it reads the twin because the log has failed, here or in an earlier generation. */
+  boolean shunsLog() {
+    return shunsLog;
+  }
+
+  /** Begins with the twin, if there is one. */
+  void shunLog() {
+    shunsLog = true;
+    if (!isOnTwin()) {
+      turnToOther();
+    }
+  }
+
+  boolean isOnTwin() {
+    return current.equals(layout.twin(generation));
+  }
+
   /** The entries that came within {@code wait}; or nothing, at the end of a fenced log. */
   Optional<List<Placed>> read(Duration wait) {
     return withEither(() -> readCurrent(wait));
@@ -65,7 +85,7 @@ final class GenerationReader implements AutoCloseable {
   /** False if there is no other. A twin that is missing is never taken for an empty one. */
   boolean turnToOther() {
     StoragePath twin = layout.twin(generation);
-    if (current.equals(twin)) {
+    if (isOnTwin()) {
       turnTo(layout.log(generation));
     } else if (storage.list(twin.name(), "", 1).contains(twin)) {
       turnTo(twin);
@@ -94,14 +114,17 @@ final class GenerationReader implements AutoCloseable {
       return call.get();
     } catch (RuntimeException first) {
       StoragePath failed = current;
+      failures.noteIfBug("reading " + failed, first);
       if (Thread.currentThread().isInterrupted() || !turnToOther()) {
         throw first;
       }
       try {
         T result = call.get();
         log.warn("Reading {} in place of {}: {}", current, failed, first.getMessage());
+        shunsLog = isOnTwin();
         return result;
       } catch (RuntimeException second) {
+        failures.noteIfBug("reading " + current, second);
         turnTo(failed);
         throw GenerationFence.moreHopeful(first, second);
       }
