@@ -1,6 +1,6 @@
 # A reader made up losses
 
-Id: GU8. Status: fixed.
+Id: GU8, NL6. Status: fixed.
 
 Found by: an independent test of roles and limits at `67bf8071`.
 
@@ -22,7 +22,7 @@ A script that tests for 0 is told, and one that pages only for 1 cannot be set o
 
 ## A writer could still make up the loss of a log
 
-A reading of this page at `4aec7cd4` listed that as a bug. We had argued that a writer could have destroyed the data anyway. But a log has the edits of every table, and grants keep a writer to a few.
+A reading of this page at `4aec7cd4` listed that as a bug. An independent test of tenants then staged it, with a certificate that had no grant at all. We had argued that a writer could have destroyed the data anyway. But a log has the edits of every table, and grants keep a writer to a few.
 So now only an admin's or a node's report is a loss, for logs as for operations. A gateway reports as a node.
 
 `MadeUpLossTest` was seen to fail without the fix. The cost is that a true loss which only a writer saw makes `check` exit with 3 and not 1, and is listed only while that writer runs. Its own requests fail as before.

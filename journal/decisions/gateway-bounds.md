@@ -56,7 +56,7 @@ That did not cure the drill. [Both runs after the change failed](../runs/promise
 **Memory.** All calls together may hold a third of the heap, up to 400 MB unless `-XX:MaxDirectMemorySize` is raised. A request counts twice while it arrives. A heap of 1 GB bears rows of 256 MB, if their cells are large.
 
 - A scan fetches its next page only when its caller has taken the last. Pages are smaller while memory is short.
-- The last eighth of the memory is kept for calls that have begun. One caller, which is a certificate's name on one machine, must also leave free a quarter of what other callers do not hold.
+- The last eighth of the memory is kept for calls that have begun. One caller, which is a certificate's name on one machine, must also leave free a quarter of what other callers do not hold. [All the machines of one name](../bugs/one-name-filled-a-gateway.md) leave a sixteenth.
 - When there is no room, the gateway ends calls whose callers have not taken 64 KB in 10 s. It ends them sooner if they hold over 32 KB and have written nothing. If there is no such call, it refuses the new one.
 - Such a call gets `UNAVAILABLE`, after which clients try again. If it has neither written nor answered anything, the error says that it has not begun. A call that could never fit gets `RESOURCE_EXHAUSTED`.
 

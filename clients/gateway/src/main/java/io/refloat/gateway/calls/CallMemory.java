@@ -19,7 +19,7 @@ import java.util.TreeSet;
  * once it has arrived. When there is no room, calls that have been stalled for too long are
  * evicted, so that callers who do not read cannot keep others out. If there is none, the call that
  * asks is refused. Each caller leaves a part of what the others have left, since an answer to a
- * write is not evicted for a long while.
+ * write is not evicted for a long while. So do all the machines that call under one name.
  */
 public final class CallMemory {
   /** What a call is told, with {@code UNAVAILABLE}, if it is certain to have had no effect. */
@@ -51,6 +51,7 @@ public final class CallMemory {
   // Guarded by this, as are the accounts and their reservations.
   private final NavigableSet<Account> stalledSoonestDueFirst = new TreeSet<>(Account::compareDue);
   private final Map<String, Long> bytesByCaller = new HashMap<>();
+  private final Map<String, Long> bytesByName = new HashMap<>();
   private long stalls;
   private volatile long usedBytes;
 
@@ -71,15 +72,22 @@ public final class CallMemory {
     return new Account(evict);
   }
 
+  private long mostUsedByNewCalls() {
+    return limitBytes - limitBytes / 8;
+  }
+
   /** A caller that is over its share gains nothing from the others' calls, and so ends none. */
   private synchronized Account removeOverdue(Account asker, long more, long mostUsed) {
     boolean onlyOwn = asker.wouldCrowdOutOthers(more, mostUsed);
+    boolean onlyOfItsName = asker.wouldCrowdOutOtherNames(more, mostUsed);
     long now = environment.nanos();
     for (Account account : stalledSoonestDueFirst) {
       if (account.dueNanos - now > 0) {
         break;
       }
-      if (!account.equals(asker) && (!onlyOwn || account.caller.equals(asker.caller))) {
+      if (!account.equals(asker)
+          && (!onlyOwn || account.caller.equals(asker.caller))
+          && (!onlyOfItsName || account.name.equals(asker.name))) {
         account.setStalled(false);
         evictions.increment();
         return account;
@@ -96,6 +104,7 @@ public final class CallMemory {
     private long bytes;
     private boolean hasFullPatience;
     private String caller = "";
+    private String name = "";
 
     /** Its stalls together, or a caller could stay by reading a byte now and then. */
     private long waitedNanos;
@@ -111,18 +120,24 @@ public final class CallMemory {
       this.evict = evict;
     }
 
-    /** Says whose call it is. */
-    void belongTo(String who) {
+    /** Says whose call it is: one machine's, and under which name, which may be empty. */
+    void belongTo(String who, String itsName) {
       synchronized (CallMemory.this) {
         countForCaller(-bytes);
         caller = who;
+        name = itsName;
         countForCaller(bytes);
       }
     }
 
     private void countForCaller(long more) {
-      if (bytesByCaller.merge(caller, more, Long::sum) == 0) {
-        bytesByCaller.remove(caller);
+      count(bytesByCaller, caller, more);
+      count(bytesByName, name, more);
+    }
+
+    private static void count(Map<String, Long> bytesOf, String key, long more) {
+      if (bytesOf.merge(key, more, Long::sum) == 0) {
+        bytesOf.remove(key);
       }
     }
 
@@ -132,6 +147,21 @@ public final class CallMemory {
       long ofOthers = usedBytes - ofCaller;
       long room = limitBytes - ofOthers;
       return usedBytes + more > mostUsed - room / 4 && ofCaller - bytes > room / 8;
+    }
+
+    /**
+     * A name's machines together stop short of where every new call is refused. Past that, one that
+     * holds little of what is left still gets in, so they do not keep each other out either.
+     */
+    private boolean wouldCrowdOutOtherNames(long more, long mostUsed) {
+      long ofName = bytesByName.getOrDefault(name, 0L);
+      long room = limitBytes - (usedBytes - ofName);
+      long left = mostUsedByNewCalls() - usedBytes - more;
+      boolean isNew = mostUsed < limitBytes;
+      return !name.isEmpty()
+          && ofName - bytes > room / 8
+          && left < (isNew ? room / 8 : room / 16)
+          && bytesByCaller.getOrDefault(caller, 0L) + more > left / 8;
     }
 
     Reservation reserve() {
@@ -219,7 +249,7 @@ public final class CallMemory {
 
     /** The same for a new call, which leaves some room for those that have begun to end in. */
     void admit(long bytes) {
-      add(bytes, limitBytes - limitBytes / 8);
+      add(bytes, mostUsedByNewCalls());
     }
 
     private void add(long more, long mostUsed) {
@@ -239,7 +269,9 @@ public final class CallMemory {
               "the call needs more than the %d MiB that this gateway's heap allows"
                   .formatted(limitBytes >> 20));
         }
-        if (usedBytes + more > mostUsed || account.wouldCrowdOutOthers(more, mostUsed)) {
+        if (usedBytes + more > mostUsed
+            || account.wouldCrowdOutOthers(more, mostUsed)
+            || account.wouldCrowdOutOtherNames(more, mostUsed)) {
           return false;
         }
         setTo(bytes + more);

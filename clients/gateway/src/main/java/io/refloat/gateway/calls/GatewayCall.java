@@ -121,7 +121,7 @@ public final class GatewayCall implements RemoteCaller {
           Status.INVALID_ARGUMENT.withDescription(
               "a caller's name has at most " + Limits.MAX_NAME_LENGTH + " characters"));
     }
-    call.account.belongTo(AccessControl.whoMakes(stream));
+    call.account.belongTo(AccessControl.whoMakes(stream), call.caller.getName());
     call.holdArriving(() -> call.onStream.admit(BYTES_OF_ANY_CALL));
     return call;
   }

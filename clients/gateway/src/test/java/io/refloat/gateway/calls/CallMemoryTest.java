@@ -3,10 +3,13 @@ package io.refloat.gateway.calls;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.grpc.StatusRuntimeException;
 import io.refloat.simulation.Simulation;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CallMemoryTest {
   /** An evicted scan comes back and evicts the next, so that none of them gets anywhere. */
@@ -63,5 +66,49 @@ class CallMemoryTest {
 
           assertThat(page[0].bytes()).isZero();
         });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"12, 1000000", "12, 4000", "500, 4000", "500, 1000000"})
+  void oneNameOnManyMachinesKeepsNoOtherNameOut(int machines, int callBytes) {
+    Simulation.run(
+        1,
+        simulation -> {
+          var memory = new CallMemory(64 << 20, simulation.driver());
+          for (int call = 0; call < 20_000; call++) {
+            isTaken(memory, "job at " + call % machines, "job", callBytes);
+          }
+
+          assertThat(isTaken(memory, "shop at 0", "shop", 1_000)).as("another name").isTrue();
+        });
+  }
+
+  @Test
+  void twoMachinesOfOneNameDoNotKeepAThirdOut() {
+    Simulation.run(
+        1,
+        simulation -> {
+          var memory = new CallMemory(64 << 20, simulation.driver());
+          for (int call = 0; call < 200; call++) {
+            isTaken(memory, "job at " + call / 100, "job", 1_000_000);
+          }
+
+          assertThat(isTaken(memory, "job at 2", "job", 1_000)).isTrue();
+        });
+  }
+
+  /** A call that is taken stays, as one does that waits behind a limit on its rate. */
+  private static boolean isTaken(CallMemory memory, String who, String name, int bytes) {
+    CallMemory.Account account = memory.open(() -> {});
+    account.belongTo(who, name);
+    CallMemory.Reservation held = account.reserve();
+    try {
+      held.admit(8 << 10);
+      held.add(bytes);
+      return true;
+    } catch (StatusRuntimeException _) {
+      held.close();
+      return false;
+    }
   }
 }
