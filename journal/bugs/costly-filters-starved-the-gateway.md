@@ -35,6 +35,8 @@ The write has 60 s, and no loop reached that. So we reproduced the starvation an
 
 Not built: as many permits as there are carriers, less one. A permit must be given back wherever a call waits, and one that is forgotten stops every costly filter. With one carrier it does not help at all.
 
+An independent test at `4aec7cd4` staged it on real processes with one processor, where no put was answered in 20 s. With the fix its case had 297 puts answered, the slowest after 88 ms.
+
 ## The same mistake in the server
 
 `RequestScheduler.giveWayIfStarved` had the same sleep of no length, for reads that find all their blocks cached. It now uses `ComputeTurns` too. That was found by reading, and no starvation was staged there.

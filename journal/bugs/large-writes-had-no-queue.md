@@ -34,6 +34,16 @@ A write with a change of 512 KB or more sends only its headers. The port answers
 
 The 44 clients were run once more, with the whole cluster on four cores. All 1,219 writes succeeded in 100 s, the slowest after 7 s.
 
+`FloodTest`, unchanged, on four cores of a busy machine. Each row is single runs, and other work on those cores varied.
+
+| beside it | before the fix | after |
+|---|---|---|
+| nothing of ours | not run | passed twice, in 86 and 96 s |
+| 4 busy loops | passed in 192 s, with 42 s for the 48 writes | passed in 168 s, with 26 s for them |
+| 12 busy loops and a build, which left the cluster under one core | not run | **two cases failed** |
+
+In the last row the server's log shows the clients taking strict turns, at about 1.7 s for each write and its read. So 48 of them cannot end in 70 s. In `allAtOnce` a read timed out. One of those writes still ended as unknown, and we did not trace which attempt left the doubt.
+
 ## Cost, and what is left
 
 A bulky write takes one more round trip. Batches of small changes do not wait, and are refused as before. Nothing that is stored changed.

@@ -34,7 +34,7 @@ A heard name never shuts out a node. A stolen node's key can thus keep clients o
 
 **Not built.** A list that the authority has signed would cover nodes too. It needs a new command, and the authority's key at each revocation, which an operator with another's authority does not have.
 
-**Tests.** `MutualTlsTest.aHolderThatOneNodeHasRevokedGetsInAtNoOther` has both directions, and `HeardRevocationsTest` the lapse. The test's earlier form, in which the two nodes had only called each other, was an expected failure before the fix.
+**Tests.** `MutualTlsTest.aHolderThatOneNodeHasRevokedGetsInAtNoOther` has both directions, and `HeardRevocationsTest` the lapse. The test's earlier form, in which the two nodes had only called each other, was an expected failure before the fix. On a real cluster of ten nodes of all roles, an eleventh was started with a list. All ten had logged the name 2.5 s later, and its holder got no answer.
 
 **Cost.** One small call a second from each node with TLS. To let a name in again takes two minutes after the last file has lost it.
 

@@ -14,6 +14,6 @@ To count by name alone would have been shorter. But many deployments give all pr
 
 **Cost.** A name that has a gateway to itself from several machines gets about three quarters of its memory for new calls, and no longer seven eighths.
 
-**Test.** `CallMemoryTest.oneNameOnManyMachinesKeepsNoOtherNameOut` was seen to fail without the fix, in its two cases of 500 machines.
+**Test.** `CallMemoryTest.oneNameOnManyMachinesKeepsNoOtherNameOut` was seen to fail without the fix, in its two cases of 500 machines. In the tester's case all 329 puts then succeeded.
 
 **What is left.** Many names can still fill a gateway together, and so can many machines that have neither a certificate nor a name. Without TLS, tenants on one machine still share that machine's part.
