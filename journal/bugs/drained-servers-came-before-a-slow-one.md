@@ -1,4 +1,4 @@
-# Drained servers got orphans while a slow one stayed empty (NC1)
+# Drained servers got orphans while a slow one stayed empty (NC1, NC2)
 
 An independent test of the core at `482bd396` found it. Of four servers one was slow, two were drained, and the fourth was killed. Its shards waited 10 s, and then went to the drained ones for good.
 
@@ -6,6 +6,8 @@ An independent test of the core at `482bd396` found it. Of four servers one was 
 
 **Fix.** `SlowServers` leaves drained servers out of that count, as it did already for those that it distrusts.
 
+**The same with full servers (NC2).** The same test then had 11,722 shards stay offline for minutes beside a slow, empty server, since the two quick ones were full. The first fix did not cover that. Leaving full servers out of the count as well would have missed those that fail to open a shard for other reasons. So a slow server now gets its turn with the drained ones, once all others have failed.
+
 **Cost.** When most quick servers are drained, a slow one gets their shards, and requests to those are slow.
 
-**Test.** `SlowServersTest.aSlowServerIsAnHeirBeforeADrainedOneIs`, in the simulations.
+**Tests.** `SlowServersTest.aSlowServerIsAnHeirBeforeADrainedOneIs` and `andIsOneIfTheOthersHaveNoRoom`, in the simulations.

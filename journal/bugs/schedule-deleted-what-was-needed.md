@@ -23,8 +23,22 @@ Found by: [an independent test of schedules](../runs/independent-test-of-schedul
 
 The backup from the future stays until its time has come or somebody deletes it, and later ones take it for their base, so they share less.
 
+## Two more ways, with `--table` (NO1, NO2)
+
+An independent test of the operator's tools at `482bd396` found that BK23 and BK24 were cured only for `--all`. There a dropped table leaves the schedule and joins it again, and both cures hung on that. A chosen table never leaves.
+
+| id | how it showed |
+|---|---|
+| NO1 | After a drop and an undrop, `backup schedule restore` left the live table out and exited with 0, for up to a whole period |
+| NO2 | A drop was marked only at the routine upkeep, up to a day later. A new table of that name then made the last backup expire |
+
+The schedule now records whether each table is there, missing or has returned. A drop makes the upkeep due at once, where `--all` waited 10 minutes, and a return makes the backup due. Telling a return by the text of the last failure was not taken: a drop and an undrop within one period leave none.
+It costs a field in the schedule's state, at version 13, and one upkeep for each drop. A quick undrop now also leaves a backup that never expires.
+`BackupScheduleTest.thatBackupOutlivesThoseOfANewTableOfItsName` and `aChosenTableWhoseDropIsUndoneIsRestoredAfterAll` were seen to fail.
+
 ## What is left
 
+- While every backup after an undrop is rolled back, the table still counts as dropped. The schedule shows as failing then.
 - A table that is made again before the schedule has marked its drop counts as the same. Tables' ids could tell, but an undrop and a restore change those too, and a table that is made afresh each night would keep a backup for each night.
 - An undrop after the mark leaves one backup that only `backup delete` removes.
 - BK22 and BK25 [were cured only in part](schedule-deleted-under-a-restore.md) at first.

@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The closed shards that want a server, and the choice of the servers that each may go to. */
 final class PlacementQueue {
@@ -136,7 +137,8 @@ final class PlacementQueue {
     ClusterState state = transaction.state();
     Set<ServerState> usual = Set.copyOf(servers);
     List<ServerState> spare =
-        responsive.stream()
+        Stream.concat(responsive.stream(), gate.shunned(state).stream())
+            .distinct()
             .filter(it -> !usual.contains(it) && !quarantine.isHost(it.incarnation()))
             .toList();
     var asked = new HashSet<ServerState>();

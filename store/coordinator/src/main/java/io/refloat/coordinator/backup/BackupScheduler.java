@@ -12,6 +12,7 @@ import io.refloat.coordinator.operations.CreateBackup;
 import io.refloat.coordinator.operations.Refusal;
 import io.refloat.coordinator.state.BackupSchedule;
 import io.refloat.coordinator.state.BackupSchedule.Moment;
+import io.refloat.coordinator.state.BackupSchedule.Presence;
 import io.refloat.coordinator.state.BackupSchedule.Progress;
 import io.refloat.coordinator.state.BackupSchedule.Terms;
 import io.refloat.coordinator.state.BackupSchedule.Upkeep;
@@ -23,11 +24,13 @@ import io.refloat.procedure.ProcedureStatus;
 import io.refloat.procedure.Transaction;
 import io.refloat.procedure.View;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -78,6 +81,7 @@ public final class BackupScheduler {
     Map<String, BackupSchedule> all = transaction.state().schedules();
     if (all.containsKey(name)) {
       recordOutcomes(transaction, all.get(name));
+      noteDropsAndReturns(transaction, requireNonNull(all.get(name)));
       followTables(transaction, requireNonNull(all.get(name)));
       beginThoseDue(transaction, requireNonNull(all.get(name)));
       upkeep.beginIfDue(transaction, requireNonNull(all.get(name)));
@@ -102,35 +106,55 @@ public final class BackupScheduler {
     }
   }
 
+  /**
+   * The place must learn of a drop at once, or a new table of that name would have the last backup
+   * expire. Only a later backup tells it of a return, so that is due at once too.
+   */
+  private static void noteDropsAndReturns(
+      Transaction<ClusterState, ClusterChange, Effect> transaction, BackupSchedule schedule) {
+    Set<String> serving = servingTables(transaction.state());
+    List<Progress> changed =
+        schedule.tables().values().stream()
+            .filter(it -> !it.isRunning() && !it.seen(serving.contains(it.table())).equals(it))
+            .limit(MOST_NEW_TABLES_AT_ONCE)
+            .map(it -> it.seen(serving.contains(it.table())))
+            .toList();
+    changed.forEach(
+        it -> transaction.change(new ClusterChange.ScheduleAdvanced(schedule.name(), it)));
+    if (changed.stream().anyMatch(it -> it.presence() == Presence.MISSING)) {
+      Duration now = transaction.clock().truncatedTo(ChronoUnit.MILLIS);
+      transaction.change(
+          new ClusterChange.ScheduleKeptUp(
+              schedule.name(), new Upkeep(now, schedule.upkeep().failure())));
+    }
+  }
+
+  /** Neither one that is being dropped, nor its namesake that is being made. */
+  static Set<String> servingTables(ClusterState state) {
+    return state.tables().stream()
+        .filter(it -> it.stage() == TableState.Stage.SERVING)
+        .map(TableState::name)
+        .collect(Collectors.toSet());
+  }
+
   /** A chosen table stays while it does not exist, so that its backups are seen to fail. */
   private static void followTables(
       Transaction<ClusterState, ClusterChange, Effect> transaction, BackupSchedule schedule) {
     Terms terms = schedule.terms();
-    var wanted = new TreeSet<>(terms.tables());
-    if (wanted.isEmpty()) {
-      transaction.state().tables().stream()
-          .filter(it -> it.stage() == TableState.Stage.SERVING)
-          .forEach(it -> wanted.add(it.name()));
-    }
+    var wanted =
+        new TreeSet<>(
+            terms.tables().isEmpty() ? servingTables(transaction.state()) : terms.tables());
     Duration clock = ScheduleViews.now(transaction).clock();
     wanted.stream()
         .filter(it -> !schedule.tables().containsKey(it))
         .limit(MOST_NEW_TABLES_AT_ONCE)
         .map(it -> new ClusterChange.ScheduleAdvanced(terms.name(), Progress.first(it, clock)))
         .forEach(transaction::change);
-    List<Progress> gone =
-        schedule.tables().values().stream()
-            .filter(it -> !it.isRunning() && !wanted.contains(it.table()))
-            .limit(MOST_NEW_TABLES_AT_ONCE)
-            .toList();
-    gone.forEach(
-        it -> transaction.change(new ClusterChange.ScheduleLeft(terms.name(), it.table())));
-    Duration soon = clock.plus(Comparators.min(terms.every(), RETRY_AFTER));
-    if (!gone.isEmpty() && soon.compareTo(schedule.upkeep().due()) < 0) {
-      // So that the place learns of the drop, and no restore brings the table back.
-      var sooner = new Upkeep(soon, schedule.upkeep().failure());
-      transaction.change(new ClusterChange.ScheduleKeptUp(terms.name(), sooner));
-    }
+    schedule.tables().values().stream()
+        .filter(it -> !it.isRunning() && !wanted.contains(it.table()))
+        .limit(MOST_NEW_TABLES_AT_ONCE)
+        .map(it -> new ClusterChange.ScheduleLeft(terms.name(), it.table()))
+        .forEach(transaction::change);
   }
 
   private static void beginThoseDue(
@@ -147,7 +171,9 @@ public final class BackupScheduler {
   private static boolean isDue(Progress table, Terms terms, Moment now) {
     Duration pause =
         table.failure().isEmpty() ? terms.every() : Comparators.min(terms.every(), RETRY_AFTER);
-    return !table.hasBeenTried() || table.tried().until(now).compareTo(pause) >= 0;
+    return !table.hasBeenTried()
+        || table.presence() == Presence.RETURNED
+        || table.tried().until(now).compareTo(pause) >= 0;
   }
 
   private static void begin(

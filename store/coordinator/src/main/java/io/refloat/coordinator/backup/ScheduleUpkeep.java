@@ -16,7 +16,6 @@ import io.refloat.coordinator.state.BackupSchedule.Terms;
 import io.refloat.coordinator.state.BackupSchedule.Upkeep;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
-import io.refloat.coordinator.state.TableState;
 import io.refloat.procedure.Transaction;
 import io.refloat.protocol.backup.BackupHeader;
 import java.io.IOException;
@@ -111,7 +110,7 @@ final class ScheduleUpkeep {
             term,
             schedule.terms(),
             now,
-            transaction.state().tables().stream().map(TableState::name).collect(Collectors.toSet()),
+            BackupScheduler.servingTables(transaction.state()),
             transaction.live(CreateBackup.class).stream()
                 .map(it -> it.order().backup())
                 .collect(Collectors.toSet()));
@@ -154,11 +153,10 @@ final class ScheduleUpkeep {
       return;
     }
     boolean hasLostTable =
-        before.tables().stream().anyMatch(it -> transaction.state().tableNamed(it).isEmpty());
-    Duration pause =
-        failure.isEmpty() && !hasLostTable
-            ? Comparators.max(terms.every(), terms.keep().dividedBy(TIMES_WHILE_KEPT))
-            : Comparators.min(terms.every(), BackupScheduler.RETRY_AFTER);
+        !BackupScheduler.servingTables(transaction.state()).containsAll(before.tables());
+    Duration usual = Comparators.max(terms.every(), terms.keep().dividedBy(TIMES_WHILE_KEPT));
+    Duration retry = Comparators.min(terms.every(), BackupScheduler.RETRY_AFTER);
+    Duration pause = !failure.isEmpty() ? retry : hasLostTable ? Duration.ZERO : usual;
     Duration due = transaction.clock().plus(Comparators.min(pause, LONGEST_PAUSE));
     transaction.change(
         new ClusterChange.ScheduleKeptUp(

@@ -60,6 +60,11 @@ public final class PlacementGate {
     return detector.isPresent(server.incarnation());
   }
 
+  /** Those that answer, and are a last resort for being slow. */
+  public List<ServerState> shunned(ClusterState state) {
+    return state.servers().latest().stream().filter(it -> isShunned(it) && isPresent(it)).toList();
+  }
+
   /** The servers among which to place shards, or none if it is better to wait. */
   public List<ServerState> candidates(ClusterState state, long nowNanos) {
     List<ServerState> present =
@@ -68,8 +73,7 @@ public final class PlacementGate {
             .toList();
     if (present.isEmpty()) {
       // The shunned are better than none, and waiting for others to gather would take seconds.
-      present =
-          state.servers().latest().stream().filter(it -> isShunned(it) && isPresent(it)).toList();
+      present = shunned(state);
     }
     if (present.isEmpty()) {
       beginGathering(state);

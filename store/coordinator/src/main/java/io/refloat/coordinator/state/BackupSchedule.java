@@ -51,6 +51,13 @@ public record BackupSchedule(Terms terms, Upkeep upkeep, SortedMap<String, Progr
     }
   }
 
+  /** What the schedule last saw of a table. One that has returned has had no backup begun since. */
+  public enum Presence {
+    THERE,
+    MISSING,
+    RETURNED
+  }
+
   /**
    * Of one table.
    *
@@ -61,10 +68,16 @@ public record BackupSchedule(Terms terms, Upkeep upkeep, SortedMap<String, Progr
    * @param failure why the last that has ended failed, or empty
    */
   public record Progress(
-      String table, long operation, Instant named, Moment tried, Moment saved, String failure) {
+      String table,
+      long operation,
+      Instant named,
+      Moment tried,
+      Moment saved,
+      String failure,
+      Presence presence) {
     public static Progress first(String table, Duration clock) {
       var never = new Moment(clock, 0);
-      return new Progress(table, 0, Instant.EPOCH, never, never, "");
+      return new Progress(table, 0, Instant.EPOCH, never, never, "", Presence.THERE);
     }
 
     public boolean isRunning() {
@@ -81,15 +94,22 @@ public record BackupSchedule(Terms terms, Upkeep upkeep, SortedMap<String, Progr
     }
 
     public Progress begun(long id, Moment now) {
-      return new Progress(table, id, nextName(now), now, saved, failure);
+      Presence next = presence == Presence.RETURNED ? Presence.THERE : presence;
+      return new Progress(table, id, nextName(now), now, saved, failure, next);
     }
 
     public Progress succeeded() {
-      return new Progress(table, 0, named, tried, tried, "");
+      return new Progress(table, 0, named, tried, tried, "", presence);
     }
 
     public Progress failed(String why) {
-      return new Progress(table, 0, named, tried, saved, why);
+      return new Progress(table, 0, named, tried, saved, why, presence);
+    }
+
+    public Progress seen(boolean exists) {
+      Presence ifThere = presence == Presence.MISSING ? Presence.RETURNED : presence;
+      return new Progress(
+          table, operation, named, tried, saved, failure, exists ? ifThere : Presence.MISSING);
     }
   }
 

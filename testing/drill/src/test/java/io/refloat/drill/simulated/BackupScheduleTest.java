@@ -152,6 +152,49 @@ class BackupScheduleTest {
   }
 
   @Test
+  void thatBackupOutlivesThoseOfANewTableOfItsName() {
+    PlainCluster.run(
+        cluster -> {
+          Duration keep = EVERY.multipliedBy(60);
+          fill(cluster, "t");
+          Admin admin = cluster.client.admin();
+          admin.run(setBackupSchedule("site", List.of("t"), EVERY, keep, where.toString()));
+          cluster.sleep(EVERY.plusSeconds(5));
+          admin.run(dropTable("t").purging());
+          Entry last = backupsOf("t").getLast();
+          cluster.sleep(Duration.ofSeconds(3));
+          cluster.create("t", 1);
+          cluster.sleep(EVERY.multipliedBy(8));
+
+          admin.run(schedule(List.of("t")));
+          cluster.sleep(KEEP.multipliedBy(2));
+
+          assertThat(backupsOf("t")).map(Entry::id).contains(last.id());
+        });
+  }
+
+  @Test
+  void aChosenTableWhoseDropIsUndoneIsRestoredAfterAll() {
+    PlainCluster.run(
+        cluster -> {
+          Duration every = Duration.ofMinutes(2);
+          fill(cluster, "t");
+          Admin admin = cluster.client.admin();
+          admin.run(setBackupSchedule("site", List.of("t"), every, every, where.toString()));
+          cluster.sleep(Duration.ofSeconds(10));
+          admin.run(dropTable("t"));
+          var backups = new ScheduledBackups(place(), "site");
+          cluster.sleep(every.plusSeconds(10));
+          assertThat(backups.latest(Optional.empty()).dropped()).hasSize(1);
+
+          admin.run(OperationRequest.undropTable("t"));
+          cluster.sleep(Duration.ofSeconds(5));
+
+          assertThat(backups.latest(Optional.empty()).backups()).hasSize(1);
+        });
+  }
+
+  @Test
   void aBackupDoesNotExpireWhileItIsBeingRestored() {
     PlainCluster.run(
         cluster -> {

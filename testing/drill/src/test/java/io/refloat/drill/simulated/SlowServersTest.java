@@ -103,6 +103,25 @@ class SlowServersTest {
   }
 
   @Test
+  void andIsOneIfTheOthersHaveNoRoom() {
+    PlainCluster.run(
+        cluster -> {
+          growTo(cluster, 5);
+          Table table = begin(cluster);
+          stutter(cluster, VICTIM, 70, 30);
+          cluster.await("it is empty", () -> shardsOn(cluster) == 0);
+          // Two servers of 256 MB hold 43,690.
+          cluster.create("large", 44_000);
+
+          List.of("server-4", "server-5").forEach(cluster::kill);
+          cluster.sleep(ofSeconds(5));
+
+          cluster.await("all serve", () -> cluster.status().getOfflineShards() == 0);
+          table.write(RowChange.of("0").put("f", "q", "v"));
+        });
+  }
+
+  @Test
   void aSlowServerIsNoHeirUnlessItIsNeeded() {
     PlainCluster.run(
         cluster -> {
