@@ -18,7 +18,7 @@ Found by: two independent tests at `4aec7cd4`, of the coordinator's state and of
 ## The fix
 
 Every 2 s the active coordinator asks the catalog or the NameNode where its logs and snapshots lie (`ExposureSurvey`). For each set of nodes that holds some part, it works out whether a restart could do without them: that takes one snapshot, and each later entry from either log (`StateSources`).
-If it could not, and four file nodes are healthy and have room, `LogSeparation` takes one step and looks again. While both logs grow on the same nodes, their writers make new segments, which are placed by their sides. Otherwise it makes a snapshot. Snapshots take turns between the sides, and each drops what lies before the one before. In the tests that took two or three steps.
+If it could not, and four file nodes are healthy and have room, `LogSeparation` takes one step and looks again. While both logs grow on the same nodes, their writers make new segments, which are placed by their sides. Otherwise it makes a snapshot. Snapshots take turns between the sides, and each drops what lies before the one before. In the simulation that took two or three steps.
 
 `refloat check` makes the same survey. It waits up to 15 s for a cure that is under way, and then reports a violation. With too few healthy nodes it warns.
 
@@ -40,14 +40,16 @@ I considered taking a spare for empty when all of its copies are gone and no len
 
 ## Tests
 
-`StateOnThreeDisksTest` has growth, a short and a long absence, and the upgrade. Each ends by destroying three disks and restarting the coordinators. It also has the violation, the warning, and a sound cluster that makes no extra snapshot. With the survey switched off, all but that last one failed.
+`StateOnThreeDisksTest` has growth, a short and a long absence, and the upgrade. Each ends by destroying three disks and restarting the coordinators. It also has the violation, the warning, and a sound cluster that makes no extra snapshot. With the survey switched off, all but that last one failed. The report's programs then held on real processes, once each: the three histories, and the upgrade.
 
 ## Cost
 
-About ten lookups at the catalog every 2 s, and a read of each new snapshot's first blocks. A cure costs up to three snapshots. If ten steps do not help, there is one a minute. With four file nodes on four racks, the procedure log cannot leave a dead node while the catalog is away, as was already so on three racks. A check can take 15 s longer. No format has changed.
+About ten lookups at the catalog every 2 s, or up to every 8 s on a starved machine, and a read of each new snapshot's first blocks. A cure costs up to three snapshots. If ten steps do not help, there is one a minute. With four file nodes on four racks, the procedure log cannot leave a dead node while the catalog is away, as was already so on three racks. A check can take 15 s longer. No format has changed.
+
+The first version looked as often on a starved machine, and `StarvedStoreTest` failed for its calls.
 
 ## What is left
 
 - The state is exposed until the cure has ended, which takes about 6 s and the time for its snapshots. Nothing mends it while no coordinator is active, or with `--snapshot-every 0`.
 - `upgrade finalize` does not wait for the cure. A clean `refloat check` after it does.
-- On HDFS a user who may not list the DataNodes has neither sides nor a survey. No disks were destroyed under a whole cluster on HDFS: `HdfsSidesTest` covers only the map of copies, and the move.
+- On HDFS a user who may not list the DataNodes has neither sides nor a survey. No disks were destroyed under a whole cluster on HDFS: `HdfsSidesTest` covers only the map of copies, and the move. In one run on real processes, the restart of one DataNode of four brought both logs together, and they were parted in five steps.

@@ -71,6 +71,8 @@ Our first guess was another: that an operation which is not the lost one holds t
 
 `soDoTheyWhenTheLogEndsWhileChildrenOpen` and `anUndoneSplitKeepsEveryWriteThoughAnotherOperationComesFirst` were seen to fail.
 
+All of `StoreOnOldDisksTest` and `UndoneClosesTest` was later run with each seed raised by 100, 200 and 300, and nothing failed.
+
 From version 11 all of this needs [both the log and its twin](../decisions/twin-log.md) to go back in time, and the tests take both back.
 
 **What is left.** These are not mended: a lost open whose new owner has died too, or has too many files for one message, and a table whose creation is lost. The writes since such an open are lost when the operator gives them up. `anUndoneMoveKeepsEveryWriteThoughItsNewOwnerDiesToo` is the expected failure.
