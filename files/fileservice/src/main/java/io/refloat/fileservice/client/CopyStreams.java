@@ -100,6 +100,11 @@ final class CopyStreams implements CopyStream.Observer {
   }
 
   void send(Frames frames, boolean sync) {
+    send(frames, sync, false);
+  }
+
+  /** A node deletes a file's copy whose stream ends while {@code moreFollows}. */
+  void send(Frames frames, boolean sync, boolean moreFollows) {
     long offset = sent.length();
     long now = environment.nanos();
     sent = sent.plus(frames.range());
@@ -111,6 +116,7 @@ final class CopyStreams implements CopyStream.Observer {
         announcing()
             .setFrames(UnsafeByteOperations.unsafeWrap(frames.bytes()))
             .setSync(sync)
+            .setMoreFollows(moreFollows)
             .setFreesRoom(offset < reserveBytes)
             .build();
     for (CopyStream stream : streams) {

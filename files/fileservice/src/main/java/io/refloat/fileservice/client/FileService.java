@@ -60,6 +60,7 @@ public final class FileService implements SharedStorage {
   private final Sealer sealer;
   private final ListedLosses losses;
   private final LogFencer fencer;
+  private final AbandonedFiles abandoned;
 
   private FileService(
       List<Address> catalogMembers,
@@ -80,6 +81,7 @@ public final class FileService implements SharedStorage {
     sealer = new Sealer(nodes, names, fences, followed);
     losses = new ListedLosses(nodes, names, sealer);
     fencer = new LogFencer(nodes, names, retries, fences, sealer, losses, this::readSpan);
+    abandoned = new AbandonedFiles(nodes, names, closed::isDone);
   }
 
   public static FileService connect(List<Address> catalogMembers) {
@@ -155,6 +157,7 @@ public final class FileService implements SharedStorage {
         nodes,
         names,
         retries,
+        abandoned,
         path,
         side,
         file -> new ReplicatedFileReader(nodes, lookups, retries, path, file));

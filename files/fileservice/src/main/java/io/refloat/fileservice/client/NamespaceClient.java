@@ -97,6 +97,16 @@ record NamespaceClient(CatalogClient catalog, Duration patience) {
     check(path, call(CatalogGrpc.getCommitFileMethod(), request.build()).getOutcome());
   }
 
+  /**
+   * In one command, so that the name is never left behind. A refusal of the commit is no failure.
+   */
+  void commitAndDelete(StoragePath path, Segment file) {
+    var request = ChangeFilesRequest.newBuilder();
+    request.addCommitsBuilder().setPath(path.name()).setFile(file);
+    request.addDeletesBuilder().setPath(path.name()).setId(file.getId());
+    call(CatalogGrpc.getChangeFilesMethod(), request.build());
+  }
+
   void createLog(LogRef log) {
     var request = CreateLogRequest.newBuilder().setPath(log.path().name()).setLog(log.id());
     check(log.path(), call(CatalogGrpc.getCreateLogMethod(), request.build()).getOutcome());

@@ -43,6 +43,7 @@ final class ReplicatedFileWriter implements FileWriter {
   private final NodeDirectory nodes;
   private final NamespaceClient names;
   private final Retries retries;
+  private final AbandonedFiles abandoned;
   private final CopyMaker maker;
   private final StoragePath path;
   private final Signal news;
@@ -60,6 +61,7 @@ final class ReplicatedFileWriter implements FileWriter {
       NodeDirectory nodes,
       NamespaceClient names,
       Retries retries,
+      AbandonedFiles abandoned,
       StoragePath path,
       Side side,
       Function<Segment, FileReader> readers) {
@@ -67,6 +69,7 @@ final class ReplicatedFileWriter implements FileWriter {
     this.nodes = nodes;
     this.names = names;
     this.retries = retries;
+    this.abandoned = abandoned;
     this.maker = new CopyMaker(nodes, side);
     this.path = path;
     this.news = new Signal(nodes.environment());
@@ -98,14 +101,23 @@ final class ReplicatedFileWriter implements FileWriter {
           batch.position() == 0
               ? OpenSegment.sealed(nodes.newId(), FrameRange.EMPTY, List.of())
               : finish();
-      mayBeCommitted = true;
-      names.commitFile(path, file);
+      register(file);
       return Locators.ofFile(path, file);
-    } catch (StorageException e) {
-      mayBeCommitted &= e.reason() != Reason.ALREADY_EXISTS;
-      throw e;
     } finally {
       close();
+    }
+  }
+
+  private void register(Segment file) {
+    mayBeCommitted = true;
+    try {
+      names.commitFile(path, file);
+    } catch (StorageException e) {
+      mayBeCommitted = e.reason() != Reason.ALREADY_EXISTS;
+      if (mayBeCommitted && streams != null) {
+        abandoned.add(file);
+      }
+      throw e;
     }
   }
 
@@ -127,7 +139,7 @@ final class ReplicatedFileWriter implements FileWriter {
       rewriteUnderANewId(streams);
     }
     long start = nodes.environment().nanos();
-    awaitAtMost(sendBatch(++batchesSent % BATCHES_PER_SYNC == 0), MAX_BATCHES_IN_FLIGHT);
+    awaitAtMost(sendBatch(++batchesSent % BATCHES_PER_SYNC == 0, true), MAX_BATCHES_IN_FLIGHT);
     waited = waited.plus(nodes.environment().since(start));
   }
 
@@ -147,7 +159,7 @@ final class ReplicatedFileWriter implements FileWriter {
   }
 
   private Segment finish() {
-    CopyStreams copies = sendBatch(true);
+    CopyStreams copies = sendBatch(true, false);
     awaitAtMost(copies, 0);
     FrameRange frames = copies.stored();
     List<FileNodeInfo> holders =
@@ -158,8 +170,9 @@ final class ReplicatedFileWriter implements FileWriter {
     return OpenSegment.sealed(copies.segment().id(), frames, holders);
   }
 
-  private CopyStreams sendBatch(boolean sync) {
+  private CopyStreams sendBatch(boolean sync, boolean moreFollows) {
     if (streams == null) {
+      abandoned.settleAll();
       streams =
           CopyStreams.ofFile(
               nodes,
@@ -171,7 +184,8 @@ final class ReplicatedFileWriter implements FileWriter {
       blocks.add(batch.slice(at, Math.min(BLOCK_BYTES, batch.position() - at)));
     }
     streams.useReserveFor(reserveBytes);
-    streams.send(Frames.encode(streams.segment().id(), streams.sent().end(), blocks), sync);
+    streams.send(
+        Frames.encode(streams.segment().id(), streams.sent().end(), blocks), sync, moreFollows);
     batch.clear();
     return streams;
   }

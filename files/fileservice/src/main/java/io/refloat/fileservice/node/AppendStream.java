@@ -50,11 +50,15 @@ final class AppendStream extends ServerCall.Listener<AppendRequest> {
   private long syncedLength;
   private boolean ended;
 
+  /** The copy lacks the end of its file, so no writer can have it listed. */
+  private boolean isUnfinished;
+
   /** What the streams of one node share. */
   record Host(
       String name,
       CopyStore store,
       CopyFolder folder,
+      Fetcher fetcher,
       Executor diskThreads,
       Runnable onStreamEnded) {}
 
@@ -224,6 +228,9 @@ final class AppendStream extends ServerCall.Listener<AppendRequest> {
     }
     to.file.write(written.length(), frames);
     written = written.plus(frames.range());
+    if (bytes > 0) {
+      isUnfinished = request.getMoreFollows();
+    }
   }
 
   private void sync(Target to) throws IOException {
@@ -248,13 +255,16 @@ final class AppendStream extends ServerCall.Listener<AppendRequest> {
 
   private void release(Target from) {
     from.copy.revoke();
-    if (!from.copy.forLog()) {
-      host.store().forget(from.segment);
-    }
     try (CopyFile _ = from.file) {
       from.padding.remove();
+      if (isUnfinished) {
+        host.fetcher().deleteUnfinished(from.segment, from.copy);
+      }
     } catch (IOException e) {
       log.warn("Cannot close the copy of {}: {}", from.segment, e.toString());
+    }
+    if (!from.copy.forLog()) {
+      host.store().forget(from.segment);
     }
     host.store().streamClosed(from.segment);
   }

@@ -113,7 +113,8 @@ final class CopiesService implements AutoCloseable {
     this.badSectors = new BadSectors(environment, timeouts, folder);
     this.reads = new ReadCalls(environment, name, folder, searches, scrubber);
     this.writes = new DiskThreads(environment, "write", 64);
-    this.appends = new AppendStream.Host(name, store, folder, writes, streamPermits::release);
+    this.appends =
+        new AppendStream.Host(name, store, folder, fetcher, writes, streamPermits::release);
     this.urgentFetches = new DiskThreads(environment, "fetch", 16);
     this.repairs = new DiskThreads(environment, "repair", 4);
     this.chores = new DiskThreads(environment, "chore", 2);

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -89,6 +90,18 @@ final class Fetcher {
         throw Status.ABORTED.withDescription("the inventory is out of date").asRuntimeException();
       }
       for (SegmentId segment : segments) {
+        store.delete(segment);
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Deletes what a stream has left of a file, unless a fetch is replacing that or has done so. */
+  void deleteUnfinished(SegmentId segment, LiveCopy copy) throws IOException {
+    lock.lock();
+    try {
+      if (!fetching.contains(segment) && store.live(segment).equals(Optional.of(copy))) {
         store.delete(segment);
       }
     } finally {
