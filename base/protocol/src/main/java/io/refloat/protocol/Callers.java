@@ -8,16 +8,19 @@ import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.protocol.security.AccessControl;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What a handler can learn of the caller whose call its thread has just been handed. */
 public final class Callers {
   private static final Context.Key<Peer> PEER = Context.key("peer");
+  private static final Context.Key<String> VERSIONS = Context.key("versions");
   private static final Context.Key<Duration> UPLOAD =
       Context.keyWithDefault("upload", Duration.ZERO);
 
@@ -33,7 +36,12 @@ public final class Callers {
         public <Q, R> ServerCall.Listener<Q> interceptCall(
             ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
           return Contexts.interceptCall(
-              Context.current().withValue(PEER, new Peer(call.getAttributes())),
+              Context.current()
+                  .withValues(
+                      PEER,
+                      new Peer(call.getAttributes()),
+                      VERSIONS,
+                      headers.get(ClusterGuard.VERSIONS)),
               call,
               headers,
               next);
@@ -59,6 +67,12 @@ public final class Callers {
   /** Hands a request over, with its {@link #uploadTime}. */
   public static void afterUpload(Duration took, Runnable handOver) {
     Context.current().withValue(UPLOAD, took).run(handOver);
+  }
+
+  /** The newest cluster version that the caller's build knows, if it has said. */
+  public static Optional<ClusterVersion> newestVersion() {
+    return Optional.ofNullable(VERSIONS.get())
+        .map(it -> PeerVersion.parse(it).supported().newest());
   }
 
   /** Makes something of a caller's hashes. */

@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
 final class ClusterGuard implements ServerInterceptor {
   private static final Logger log = LoggerFactory.getLogger(ClusterGuard.class);
   private static final Metadata.Key<String> CLUSTER = key("refloat-cluster");
-  private static final Metadata.Key<String> VERSIONS = key("refloat-versions");
+  static final Metadata.Key<String> VERSIONS = key("refloat-versions");
 
   /**
    * A node of a build without versions would ignore them, and every field that it does not know.

@@ -19,6 +19,7 @@ import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.RowKey;
 import io.refloat.coordinator.state.TableState;
 import io.refloat.coordinator.upgrade.VersionSurvey;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Feature;
 import io.refloat.procedure.Engine;
 import io.refloat.procedure.OverloadedException;
@@ -26,6 +27,7 @@ import io.refloat.procedure.ProcedureId;
 import io.refloat.procedure.ProcedureStatus;
 import io.refloat.procedure.Token;
 import io.refloat.procedure.View;
+import io.refloat.protocol.Callers;
 import io.refloat.protocol.UnknownFields;
 import io.refloat.protocol.admin.CancelReply;
 import io.refloat.protocol.admin.CancelRequest;
@@ -363,8 +365,17 @@ public final class AdminService {
                         ::asRuntimeException));
   }
 
+  /**
+   * Names no version past the caller's newest. A gateway ignores one that its build lacks, and then
+   * acts as at its oldest, at which it may not attend its drops.
+   */
   public CompletableFuture<ClusterStatus> getStatus() {
-    return engine.transact(this::status);
+    int newest = Callers.newestVersion().map(ClusterVersion::number).orElse(Integer.MAX_VALUE);
+    return engine
+        .transact(this::status)
+        .thenApply(
+            it ->
+                it.toBuilder().setClusterVersion(Math.min(it.getClusterVersion(), newest)).build());
   }
 
   ClusterStatus status(View<ClusterState> view) {
