@@ -72,6 +72,10 @@ record FileCopy(SharedStorage storage, BackupRepository repository, BackupId id,
    */
   private Optional<String> share(String key, long bytes, String knownDigest) {
     try {
+      // It would be frozen while this backup is still the newest.
+      if (store().archives(key)) {
+        return Optional.empty();
+      }
       if (!knownDigest.isEmpty() && store().digest(key).filter(knownDigest::equals).isPresent()) {
         pace.accept(0);
         return Optional.of(knownDigest);

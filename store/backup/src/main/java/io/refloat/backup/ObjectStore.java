@@ -33,8 +33,13 @@ public interface ObjectStore extends Closeable {
   /** Empty if the object is missing. */
   OptionalLong size(String key) throws IOException;
 
-  /** Whether the place has announced that it will delete or archive the object by itself. */
+  /** Whether the place has announced that it will delete the object, or end its thaw. */
   default boolean expires(String key) throws IOException {
+    return false;
+  }
+
+  /** Whether a rule of the place will put the object where it cannot be read without a thaw. */
+  default boolean archives(String key) throws IOException {
     return false;
   }
 

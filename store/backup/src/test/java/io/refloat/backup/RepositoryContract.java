@@ -380,6 +380,23 @@ public abstract class RepositoryContract {
   }
 
   @Test
+  public final void norIsOneThatItWillArchive() throws IOException {
+    BackupFile earlier = fileOf(backUp("monday", stored("sorted/1/1", 100)), 0);
+    var withRule =
+        new ForwardingStore(repository.objects().store()) {
+          @Override
+          public boolean archives(String key) {
+            return true;
+          }
+        };
+    BackupId id = begin("tuesday");
+
+    var copy = new FileCopy(storage, new BackupRepository(withRule), id, _ -> {});
+
+    assertThat(copy.backUp(earlier).getKey()).contains(id.attempt());
+  }
+
+  @Test
   public final void aFileForWhichThePlaceOnlyHasErrorsIsCopiedAgain() throws IOException {
     BackupFile earlier = fileOf(backUp("monday", stored("sorted/1/1", 100)), 0);
     var withoutItsDisk =

@@ -30,8 +30,13 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
 /** The objects of a bucket whose keys begin with a prefix. */
-record S3Store(S3Client client, String bucket, String prefix) implements ObjectStore {
+record S3Store(S3Client client, String bucket, String prefix, ArchiveRules archiveRules)
+    implements ObjectStore {
   private static final int RANGE_IS_EMPTY = 416;
+
+  S3Store(S3Client client, String bucket, String prefix) {
+    this(client, bucket, prefix, new ArchiveRules(client, bucket));
+  }
 
   @Override
   public Upload create(String key) {
@@ -99,6 +104,11 @@ record S3Store(S3Client client, String bucket, String prefix) implements ObjectS
   @Override
   public boolean expires(String key) throws IOException {
     return head(key).filter(it -> it.expiration() != null || it.restore() != null).isPresent();
+  }
+
+  @Override
+  public boolean archives(String key) throws IOException {
+    return call(key, () -> archiveRules.cover(prefix + key));
   }
 
   @Override

@@ -88,6 +88,37 @@ class OddRepliesTest {
     assertThat(store.expires("lasting")).isFalse();
   }
 
+  @Test
+  void soAreTheRulesThatWillArchiveAnObject() throws IOException {
+    String rule =
+        "<Rule><Filter>%s</Filter><Status>%s</Status>"
+            + "<Transition><Days>30</Days><StorageClass>%s</StorageClass></Transition></Rule>";
+    String rules =
+        rule.formatted("<Prefix>cold/</Prefix>", "Enabled", "GLACIER")
+            + rule.formatted("<And><Prefix>deep/</Prefix></And>", "Enabled", "DEEP_ARCHIVE")
+            + rule.formatted("", "Enabled", "GLACIER_IR")
+            + rule.formatted("", "Disabled", "GLACIER");
+    var asked = new CopyOnWriteArrayList<String>();
+    answer(
+        call -> {
+          asked.add(call.getRequestURI().getQuery());
+          reply(call, 200, "<LifecycleConfiguration>" + rules + "</LifecycleConfiguration>");
+        });
+
+    assertThat(store.archives("cold/file")).isTrue();
+    assertThat(store.archives("deep/file")).isTrue();
+    assertThat(store.archives("warm/file")).isFalse();
+    assertThat(asked).containsExactly("lifecycle");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {403, 404, 501})
+  void aBucketThatShowsNoRulesIsTakenToArchiveNothing(int status) throws IOException {
+    answer(call -> reply(call, status, "<Error><Code>None</Code></Error>"));
+
+    assertThat(store.archives("file")).isFalse();
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"x-amz-expiration", "x-amz-restore", "archived"})
   void anObjectThatMayNotBeReadLaterHasNoDigest(String trouble) throws IOException {
