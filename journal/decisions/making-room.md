@@ -14,13 +14,14 @@ The other half of the reserve, and the ballast, lay unused meanwhile. [The first
 
 ## The design
 
-A writer may say that so many bytes of its file can have the whole reserve, but for the last 8 MB and [the ballast](../bugs/rewrite-gave-the-ballast-away.md). A server says so in three cases, and only when room is short.
+A writer may say that so many bytes of its file can have the whole reserve, but for the last 8 MB and [the ballast](../bugs/rewrite-gave-the-ballast-away.md). A server says so in four cases, and only when room is short.
 
 | file | for how many bytes | why that cannot use the reserve up for good |
 |---|---|---|
 | a compaction for garbage, or of all files | those of the inputs to which this shard has the only references | It frees more than it takes |
 | the first flush after rows were cleared | those of the cleared files that nothing outside the table keeps | Likewise, once the siblings have flushed too |
 | a flush that a drop, truncation, range delete or close waits for | all | The deletion frees it, or it lets a log go. A close that fails gets its server evicted, and the recovery needs more room still |
+| any flush, while little is unflushed and that keeps over twice as much log | all | [It lets that log go](../bugs/purge-freed-nothing.md) |
 
 On full disks a server runs one compaction at a time, at full speed, and looks for garbage before it merges by size. On exhausted ones it merges nothing by size.
 The reserve's cap rose from 512 MB to 2 GB, so that a shard of the default 1 GiB fits. Servers still shorten their logs from 4 GB free, which is what [went wrong](storage-full-disks.md#two-wrong-guesses) when 2 GB was first tried.
@@ -37,7 +38,7 @@ The reserve's cap rose from 512 MB to 2 GB, so that a shard of the default 1 GiB
 ## Wrong guesses
 
 *"An undo is a snapshot like any other."* A range delete with an undo then freed nothing. The compaction waited because the undo kept its input, and the undo stayed because deleting it would free nothing while the table shared that file.
-References of undo that is about to give way no longer count. The file is rewritten, only the undo then has it, and that goes.
+References of undo that is about to give way no longer count. The file is rewritten, only the undo then has it, and that goes. All that has since been removed, since [undo no longer gives way](../bugs/promised-undo-gave-way.md).
 
 *"Without a node's absence, the undo gives way before a close is held against its server."* The undo goes after 20 s of shortage, and the eviction came 11 s after the drop. So a drop on any full disks now flushes before its commit, for up to 20 s.
 

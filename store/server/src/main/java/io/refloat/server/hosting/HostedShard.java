@@ -51,6 +51,8 @@ public final class HostedShard {
   /** Whether the last flush that was asked for is a deletion's. */
   private volatile boolean flushesForDeletion;
 
+  private volatile boolean flushMakesRoom;
+
   // Changed only while synchronized.
   private volatile ShardAssignment assignment;
   private volatile Phase phase = Phase.OPENING;
@@ -180,9 +182,13 @@ public final class HostedShard {
     shard.flush();
   }
 
-  /** Whether a close or a deletion waits for its flush, which may so use all of the reserve. */
+  /** Whether its flush may use all of the reserve: it makes room, or a close or deletion waits. */
   public boolean mustFlush() {
-    return (flushesForDeletion || isLeaving()) && ledger.isFlushAwaited();
+    return flushMakesRoom || ((flushesForDeletion || isLeaving()) && ledger.isFlushAwaited());
+  }
+
+  public void setFlushMakesRoom(boolean makesRoom) {
+    flushMakesRoom = makesRoom;
   }
 
   public ShardCompactions compactions() {

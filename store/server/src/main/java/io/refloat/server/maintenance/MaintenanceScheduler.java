@@ -219,6 +219,8 @@ public final class MaintenanceScheduler {
     neededLogOffset = shards.oldestNeededIn(host.log()).offset();
     List<ShardSample> sights = look();
     findHeavyTables(sights);
+    boolean makesRoom = flushingAllMakesRoom(sights);
+    sights.forEach(sight -> sight.hosted().setFlushMakesRoom(makesRoom));
     var due = new ArrayList<Due>();
     addAwaited(sights, due);
     addLargest(sights, recovering, due);
@@ -263,6 +265,21 @@ public final class MaintenanceScheduler {
       }
     }
     return sights;
+  }
+
+  /**
+   * Whether little is unflushed on full disks, and keeps far more of the log or its checkpoints, as
+   * after another table's purge. Flushes that could not all fit would free nothing.
+   */
+  private boolean flushingAllMakesRoom(List<ShardSample> sights) {
+    StorageSpace space = space();
+    if (!space.isFull()) {
+      return false;
+    }
+    long end = host.log().end().offset();
+    long kept = end - sights.stream().mapToLong(ShardSample::pinsLogOffset).reduce(end, Math::min);
+    long unflushed = sights.stream().mapToLong(it -> it.hosted().ledger().unwrittenBytes()).sum();
+    return unflushed <= space.unflushedBytes() && kept > 2 * unflushed;
   }
 
   /** Only once a threshold has been passed, since an idle server looks just as often. */

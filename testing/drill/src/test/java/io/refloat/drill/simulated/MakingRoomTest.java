@@ -11,6 +11,7 @@ import static io.refloat.client.OperationRequest.undropTable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.refloat.client.OperationRequest;
 import io.refloat.client.RowChange;
 import io.refloat.client.Table;
 import io.refloat.knownbug.KnownBug;
@@ -57,11 +58,58 @@ class MakingRoomTest extends SnapshotTestCase {
           leaveFree(it, 7 * MB);
 
           var delete = deleteRange("large", copyFromUtf8(key(3)), ByteString.EMPTY);
-          it.run(purging ? delete.purging() : delete);
+          long id = it.run(purging ? delete.purging() : delete);
+          if (!purging) {
+            it.cluster().sleep(Duration.ofSeconds(90));
+            it.run(deleteSnapshot(it.admin().undoOf(id).orElseThrow().getName()));
+          }
 
           it.cluster().sleep(Duration.ofSeconds(90));
           assertThat(it.cluster().status().getStorageFull()).as("storage is full").isFalse();
           assertThat(it.rows("large")).hasSize(3);
+        });
+  }
+
+  /** The small table has more than exhausted disks let it flush, and keeps the other's log. */
+  @Test
+  void soDoesAPurgeBesideASmallTableThatIsNotFlushed() {
+    run(
+        it -> {
+          Table small = it.cluster().create("small", 1);
+          Table large = it.cluster().create("large", 1);
+          String server = it.cluster().ownerOf("small").getName();
+          if (!it.cluster().ownerOf("large").getName().equals(server)) {
+            it.run(OperationRequest.moveShard("large", ByteString.EMPTY, server));
+          }
+          for (int row = 0; row < 15; row++) {
+            small.write(noise(key(row), MB / 10));
+            large.write(noise(key(row), MB));
+          }
+          it.cluster().sleep(Duration.ofSeconds(10));
+          leaveFree(it, 7 * MB);
+
+          it.run(dropTable("large").purging());
+
+          it.cluster().sleep(Duration.ofSeconds(60));
+          assertThat(it.cluster().status().getStorageFull()).as("storage is full").isFalse();
+          assertThat(it.rows("small")).hasSize(15);
+        });
+  }
+
+  @Test
+  @KnownBug(id = "FS8", failsWith = "storage is full")
+  void andOneOfMostOfTwoShardsThatShareAFile() {
+    run(
+        it -> {
+          createCompacted(it, 30);
+          it.run(OperationRequest.splitShard("large", copyFromUtf8(key(15))));
+          leaveFree(it, 7 * MB);
+
+          it.run(deleteRange("large", copyFromUtf8(key(2)), copyFromUtf8(key(28))).purging());
+
+          it.cluster().sleep(Duration.ofSeconds(120));
+          assertThat(it.rows("large")).hasSize(4);
+          assertThat(it.cluster().status().getStorageFull()).as("storage is full").isFalse();
         });
   }
 
@@ -178,8 +226,10 @@ class MakingRoomTest extends SnapshotTestCase {
           long drop = it.admin().submit(dropTable("large"));
 
           assertNobodyIsEvicted(it, () -> {});
-          assertThat(it.admin().operation(drop).getState())
-              .isEqualTo(lacksNodes ? Operation.State.ROLLED_BACK : Operation.State.COMPLETED);
+          assertThat(it.admin().operation(drop).getState()).isEqualTo(Operation.State.ROLLED_BACK);
+          assertThat(it.rows("large")).hasSize(10);
+          it.run(dropTable("large").purging());
+          it.cluster().await("there is room", () -> !it.cluster().status().getStorageFull());
         });
   }
 
