@@ -1,6 +1,6 @@
 # A shortage that had been cured cost a later undo
 
-Id: OT15. Status: fixed.
+Id: OT15. Status: fixed. The mechanism and its tests have since gone: [undo no longer gives way](promised-undo-gave-way.md).
 
 Found by: an independent test of the operator's tools at `c383f078`, on real processes.
 

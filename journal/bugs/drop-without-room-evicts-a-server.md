@@ -46,3 +46,7 @@ What is left is a table that has more to flush than the reserve and the ballast 
 To complete such a drop, its shards would have to stay on their servers, unreadable and unflushed, under no name, and an undrop would have to wait for room. That was not built: such a drop frees nothing, and rolling it back loses nothing.
 
 Tests: the three about drops in `MakingRoomTest`.
+
+## Since undo no longer gives way
+
+A drop whose flush finds no room is [always rolled back](promised-undo-gave-way.md), with or without a node's absence.

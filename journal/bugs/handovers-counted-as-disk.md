@@ -1,6 +1,6 @@
 # An undo was deleted for room that it did not take
 
-Id: OT13, CO14. Status: fixed.
+Id: OT13, CO14. Status: fixed. The mechanism and its tests have since gone: [undo no longer gives way](promised-undo-gave-way.md).
 
 Found by: independent tests of the operator's tools and of the core at `99824313`, on real processes.
 

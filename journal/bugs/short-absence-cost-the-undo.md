@@ -1,6 +1,6 @@
 # A node's short absence cost a dropped table its undo
 
-Id: OT8, OT12, BS2. Status: fixed.
+Id: OT8, OT12, BS2. Status: fixed. The mechanism and its tests have since gone: [undo no longer gives way](promised-undo-gave-way.md).
 
 Found by: an independent test of the operator's tools at `2e3b458a`, on real processes.
 

@@ -1,6 +1,6 @@
 # After a takeover on full disks, a drop made no room
 
-Id: CO16, CO17, CO18. Status: CO16 and CO18 are fixed, and [CO17](#what-is-left) is open.
+Id: CO16, CO17, CO18. Status: CO16 and CO18 were fixed, and [CO17](#what-is-left) ended with the mechanism that this page describes: [undo no longer gives way](promised-undo-gave-way.md).
 
 Found by: an independent test of the core at `99824313`, on real processes, and the promises' scenario `full`.
 

@@ -1,6 +1,6 @@
 # Every undo was given up for a shortage that passed by itself
 
-Id: SN16, N12, BK4. Status: fixed.
+Id: SN16, N12, BK4. Status: fixed. The mechanism and its tests have since gone: [undo no longer gives way](promised-undo-gave-way.md).
 
 Found by: an independent test of snapshots and bulk loads, and one of backups at `67bf8071`, on real processes.
 

@@ -1,6 +1,6 @@
 # An undo that was being restored kept disks full
 
-Id: TN3. Status: fixed.
+Id: TN3. Status: fixed. The mechanism and its tests have since gone: [undo no longer gives way](promised-undo-gave-way.md).
 
 Found by: [an independent test](../runs/independent-test-of-manifests.md) of the rule that undo goes a quarter at a time.
 

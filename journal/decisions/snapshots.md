@@ -113,12 +113,7 @@ Shards that were merged since a range was deleted may be split again as it retur
 A range returns under the limits that its table has now, whatever they were in between. A family that was dropped meanwhile stays dropped, and if another has taken its name, the snapshot can only be cloned.
 If a family's limit was raised between the delete and its undo, the cluster must record the range's first and last key for that family. All tables and snapshots together have 6 MiB for such keys, and an undo that needs more is refused. Delete the table's other snapshots, or clone this one.
 
-An undo snapshot is kept until the cluster has run for a day, not counting time in which a coordinator runs all alone. `--purge` makes none, and `snapshot delete undo-ID --yes` ends one. Otherwise it goes sooner only for room:
-
-- Once most disks have had under 4 GB free, or a fifth of a small disk, for 5 s, the oldest go, a few at a time, until there is room. Disks that are full get 20 s first, and then a drop cures them. One that is in use or would free next to nothing stays, and running [restores of backups](../../docs/operating/backups.md#restoring) are rolled back first.
-- A drop or alteration that has no room even for its flush keeps none.
-- Neither happens for half an hour if a file node's absence may have caused the shortage, and such a drop is rolled back. Use `--purge`, or retire a node that will not return.
-- The oldest also go if all snapshots together pass their [limit](../../docs/using/snapshots.md#limits).
+An undo snapshot is kept until the cluster has run for a day, not counting time in which a coordinator runs all alone. `--purge` makes none, and `snapshot delete undo-ID --yes` ends one. It [never gives way for room](../bugs/promised-undo-gave-way.md).
 
 - A snapshot or clone [takes seconds at most](../../docs/benchmarks.md) if the table is flushed. Shards that have unflushed writes add the time to flush them, to a drop too.
 - A snapshot's list of files lies in storage, at some 70 bytes a file. A clone or restore first reads it back. When a snapshot is deleted, the coordinator reads the lists of all others to find what it may free.

@@ -170,8 +170,8 @@ public final class OperationRequest {
   }
 
   /**
-   * Drops a table. {@link #undropTable} brings it back for a day, unless it is {@link #purging} or
-   * room runs short.
+   * Drops a table. {@link #undropTable} brings it back for a day, unless it is {@link #purging}. It
+   * fails if there is no room to keep the table for that.
    */
   public static OperationRequest dropTable(String table) {
     return new OperationRequest(on(table).setDropTable(DropTable.getDefaultInstance()));

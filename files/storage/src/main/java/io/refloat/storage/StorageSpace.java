@@ -1,7 +1,5 @@
 package io.refloat.storage;
 
-import java.time.Duration;
-
 /**
  * How much room shared storage has. It gives up what it can do in steps, so that whatever frees
  * space still has some to work in.
@@ -21,11 +19,9 @@ public record StorageSpace(
   /** A file of up to this size may still be written when storage is {@link Level#EXHAUSTED}. */
   public static final long SMALL_FILE_BYTES = 1 << 20;
 
-  /** For how long a node's absence excuses a shortage. Enough for a machine to restart. */
-  public static final Duration GRACE = Duration.ofMinutes(30);
-
-  /** Good news counts once it has lasted so long, since copies under way have yet to take room. */
-  public static final Duration SETTLING = Duration.ofSeconds(15);
+  /** What every refusal for want of room advises. */
+  public static final String WAY_OUT =
+      "drop a table with --purge, delete snapshots (those for undo too), or add space";
 
   /** From best to worst. */
   public enum Level {
@@ -53,7 +49,7 @@ public record StorageSpace(
     return unflushedBytes != AMPLE.unflushedBytes;
   }
 
-  /** From 0 for ample room, through short and full, to 3 for exhausted. Heartbeats carry it. */
+  /** From 0 for ample room, through short and full, to 3 for exhausted. */
   public int severity() {
     return switch (level) {
       case AVAILABLE -> isShort() ? 1 : 0;

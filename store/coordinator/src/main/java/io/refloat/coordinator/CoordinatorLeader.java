@@ -28,6 +28,7 @@ import io.refloat.coordinator.detection.LivenessMonitor;
 import io.refloat.coordinator.gc.ExhaustionWatch;
 import io.refloat.coordinator.gc.GarbageCollector;
 import io.refloat.coordinator.gc.ManifestCollector;
+import io.refloat.coordinator.gc.ObservedRoom;
 import io.refloat.coordinator.gc.UndoExpiry;
 import io.refloat.coordinator.gc.UnreferencedFileScan;
 import io.refloat.coordinator.placement.PlacementGate;
@@ -84,7 +85,6 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
   private final LivenessMonitor vigil;
   final AssignmentDriver assignments;
   private final Balancer balancer;
-  private final UndoExpiry undoExpiry;
   private final SnapshotStorer storer;
   private final SnapshotLoader loader;
   private final ClusterTopology topology;
@@ -134,7 +134,6 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
     schedules = new BackupScheduler(term);
     tenancy = new Tenancy(term, rules, loads);
     rights = new CallerRights(term, rules::durable);
-    undoExpiry = new UndoExpiry(term);
     storer = new SnapshotStorer(term, settings.manifestBytes());
     loader = new SnapshotLoader(term);
     var detector = new FailureDetector(term.timeouts(), term.nanos());
@@ -164,9 +163,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
     balancer = new Balancer(term, settings.balancer(), loads, assignments::isFit, detector);
     receipts = new ReceiptChecker(term);
     deadLogs = new WalFencer(term, assignments.reassigner(), loads, receipts, fences);
-    membership =
-        new MembershipService(
-            term.engine(), detector, evictions, loads, time, lost, undoExpiry::heard);
+    membership = new MembershipService(term.engine(), detector, evictions, loads, time, lost);
     checks =
         new CheckService(term, deadLogs::troubleWith, deadLogs::isBeingGivenUp, receipts.claims());
     admin =
@@ -191,7 +188,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
     ClusterState state = transaction.state();
     time.begin(state);
     rules.begin(state);
-    state.readRoomFrom(undoExpiry.roomOutlook(state, loads));
+    state.readRoomFrom(new ObservedRoom(term.storage(), state, loads));
     state.sliceAt(storer.weightOfManifest());
     receipts.begin(state);
     balancer.begin(state, topology.shunned());
@@ -206,7 +203,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
     fences.recentlySealed().forEach(assignments.reassigner()::readAhead);
     tick(transaction);
     new GarbageCollector(term, lost::awaitedFiles).collect(transaction);
-    undoExpiry.schedule(transaction);
+    UndoExpiry.schedule(transaction);
     storer.schedule(transaction);
     new ManifestCollector(term).collect(transaction);
     new UnreferencedFileScan(term, storer::settled, lost::mayAdopt).schedule(transaction);
@@ -238,9 +235,6 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
       rules.changed(transaction, change);
       tenancy.changed(change);
       assignments.note(state, change);
-      if (change instanceof ClusterChange.SnapshotBegun(var head)) {
-        undoExpiry.begun(transaction, head.name());
-      }
       if (change instanceof ClusterChange.LoadAttached(long load)) {
         // The operation that staged the files commits in the same record, or it could be cancelled.
         transaction.runNow(new ProcedureId(load));

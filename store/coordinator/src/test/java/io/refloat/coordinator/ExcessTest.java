@@ -125,8 +125,7 @@ class ExcessTest {
                 term,
                 evictions,
                 new WaveSender(node, node, Timeouts.DEFAULT, 1, _ -> List.of()),
-                _ -> {}),
-            _ -> {});
+                _ -> {}));
 
     assertThat(
             IntStream.range(0, 100_000)

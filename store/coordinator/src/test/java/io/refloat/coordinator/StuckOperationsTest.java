@@ -74,7 +74,8 @@ class StuckOperationsTest {
         cluster -> {
           cluster.world.stalling = it -> it.hasFlush() || it.hasCompact();
           long id = cluster.submit(request(kind));
-          long drop = cluster.submit(Ask.drop("t"));
+          long plain = cluster.submit(Ask.drop("t"));
+          long drop = cluster.submit(Ask.drop("t").setPurge(true));
           cluster.sleep(Duration.ofMinutes(2));
           assertThat(cluster.operation(id).getState())
               .as("while it is only slow")
@@ -83,6 +84,7 @@ class StuckOperationsTest {
           cluster.world.space = new StorageSpace(StorageSpace.Level.EXHAUSTED, 0, "all are full");
           cluster.sleep(Duration.ofSeconds(10));
           assertThat(cluster.awaitEnd(id).getReason()).contains("storage is full");
+          assertThat(cluster.awaitEnd(plain).getReason()).contains("undo", "--purge");
           assertThat(cluster.awaitEnd(drop).getState()).isEqualTo(Operation.State.COMPLETED);
         });
   }

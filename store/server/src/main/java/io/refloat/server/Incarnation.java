@@ -187,7 +187,6 @@ final class Incarnation {
             host,
             shards,
             probe,
-            upkeep::space,
             process.network().version(),
             process.witnesses(),
             process.rules(),

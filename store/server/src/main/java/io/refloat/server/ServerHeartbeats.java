@@ -20,12 +20,10 @@ import io.refloat.server.hosting.HostingContext;
 import io.refloat.server.lifecycle.Witnesses;
 import io.refloat.server.tenants.KnownRules;
 import io.refloat.storage.StorageProbe;
-import io.refloat.storage.StorageSpace;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Supplier;
 
 /**
  * Tells the coordinator that an incarnation lives. Load must not pass for death, so this has a
@@ -39,8 +37,6 @@ final class ServerHeartbeats {
   private final HostingContext host;
   private final HostedShards shards;
   private final StorageProbe probe;
-  private final Supplier<StorageSpace> space;
-  private final ShortageWitness shortage = new ShortageWitness();
   private final VersionGate version;
   private final Witnesses witnesses;
   private final KnownRules rules;
@@ -57,7 +53,6 @@ final class ServerHeartbeats {
       HostingContext host,
       HostedShards shards,
       StorageProbe probe,
-      Supplier<StorageSpace> space,
       VersionGate version,
       Witnesses witnesses,
       KnownRules rules,
@@ -68,7 +63,6 @@ final class ServerHeartbeats {
     this.host = host;
     this.shards = shards;
     this.probe = probe;
-    this.space = space;
     this.witnesses = witnesses;
     this.rules = rules;
     this.timeouts = timeouts;
@@ -101,7 +95,6 @@ final class ServerHeartbeats {
               .setClock(host.clock().report())
               .setLogStalledMillis(saturated(host.log().stalledFor().toMillis()))
               .setCatalogUnansweredMillis(saturated(probe.unansweredFor().toMillis()));
-      reportShortage(request);
       request.setRules(rules.stamp());
       if (beat % Limits.BEATS_PER_LOAD_REPORT == 0) {
         // Elsewhere, since it takes locks that busy requests hold.
@@ -140,14 +133,6 @@ final class ServerHeartbeats {
       }
       overslept = environment.since(asleepNanos).minus(pause);
     }
-  }
-
-  private void reportShortage(HeartbeatRequest.Builder request) {
-    StorageSpace seen = space.get();
-    var now = Duration.ofNanos(environment.nanos());
-    request
-        .setShortage(seen.severity())
-        .setDoubtedShortage(shortage.observe(seen, probe.unansweredFor(), now));
   }
 
   /** A server of an older build may have joined just as an upgrade was being finalized. */

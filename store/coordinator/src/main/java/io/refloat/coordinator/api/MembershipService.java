@@ -46,7 +46,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Servers join, show that they are alive, and report their files. */
@@ -67,7 +66,6 @@ public final class MembershipService {
   private final ReportedLoads loads;
   private final Timekeeping time;
   private final LostAssignments lost;
-  private final Consumer<HeartbeatRequest> roomReports;
 
   public MembershipService(
       Engine<ClusterState, ClusterChange, Effect> engine,
@@ -75,9 +73,7 @@ public final class MembershipService {
       Evictions evictions,
       ReportedLoads loads,
       Timekeeping time,
-      LostAssignments lost,
-      Consumer<HeartbeatRequest> roomReports) {
-    this.roomReports = roomReports;
+      LostAssignments lost) {
     this.lost = lost;
     this.engine = engine;
     this.detector = detector;
@@ -166,7 +162,6 @@ public final class MembershipService {
             loads.reportLogEnd(server, request.getLogEditsEnd());
           }
           lost.heard(transaction, server, request);
-          roomReports.accept(request);
           detector.heartbeat(server, stalled, unanswered, overslept);
           usual.complete(
               heard(transaction, server, shards, request.getClock())

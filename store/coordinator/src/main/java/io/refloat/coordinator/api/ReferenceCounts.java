@@ -22,8 +22,7 @@ final class ReferenceCounts {
           .setInAll(
               Math.max(
                   state.files().references(file.getPath())
-                      + (state.files().isPinned(file.getPath()) ? 1 : 0)
-                      - state.roomOutlook().referencesThatGiveWay(file.getPath()),
+                      + (state.files().isPinned(file.getPath()) ? 1 : 0),
                   1));
     }
     return reply.build();

@@ -10,8 +10,12 @@ import io.refloat.coordinator.state.ShardState;
 import io.refloat.coordinator.state.TargetState;
 import io.refloat.procedure.ProcedureId;
 import io.refloat.procedure.Transaction;
+import io.refloat.procedure.View;
+import io.refloat.storage.StorageSpace;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Rolls back an operation that waits for a flush or compaction which cannot be done: the shard is
@@ -19,6 +23,9 @@ import java.util.Map;
  * that.
  */
 final class StalledFlushes {
+  private static final Set<String> DELETIONS =
+      Set.of("alter_table", "truncate_table", "delete_range");
+
   private final Term term;
 
   /** As long as any recovery may take. */
@@ -68,24 +75,36 @@ final class StalledFlushes {
                         .filter(op -> !op.ended() && !op.committed())
                         .isEmpty()
                     || !transaction.state().shard(it.getKey()).contents().isFragmented());
-    rollBackDue(transaction, wanted);
-    rollBackDue(transaction, fragmented);
+    // A compaction may still be getting on in the reserve, and frees space, so it only gives way.
+    boolean anyWaits = transaction.queued() > 0;
+    rollBackDue(transaction, wanted, it -> anyWaits || deletes(transaction, it));
+    rollBackDue(transaction, fragmented, _ -> anyWaits);
+  }
+
+  /** Its submitter may be trying to make room, and must hear what would. */
+  private static boolean deletes(View<ClusterState> view, ProcedureId operation) {
+    return view.procedure(operation).filter(it -> DELETIONS.contains(it.kind())).isPresent();
   }
 
   private void rollBackDue(
-      Transaction<ClusterState, ClusterChange, Effect> transaction, Map<ShardId, Wanted> waits) {
+      Transaction<ClusterState, ClusterChange, Effect> transaction,
+      Map<ShardId, Wanted> waits,
+      Predicate<ProcedureId> endsOnFullDisks) {
     if (waits.isEmpty()) {
       return;
     }
     long now = term.nanos();
-    // A compaction may still be getting on in the reserve, and frees space, so it only gives way.
-    boolean isFull = transaction.queued() > 0 && term.storage().space().isFull();
+    boolean areDisksFull = term.storage().space().isFull();
     waits.forEach(
         (shard, flush) -> {
+          boolean isFull = areDisksFull && endsOnFullDisks.test(flush.operation);
           if (!isFull && transaction.state().shard(shard).phase() == Phase.OPEN) {
             flush.lastPossibleNanos = now;
           } else if (now - flush.lastPossibleNanos >= limitNanos) {
-            String why = isFull ? "storage is full" : "shard " + shard.value() + " is offline";
+            String why =
+                isFull
+                    ? "storage is full; " + StorageSpace.WAY_OUT
+                    : "shard " + shard.value() + " is offline";
             transaction.cancel(flush.operation, "it has waited too long for a flush: " + why);
           }
         });

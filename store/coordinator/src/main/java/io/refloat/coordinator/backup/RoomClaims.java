@@ -3,6 +3,7 @@ package io.refloat.coordinator.backup;
 import io.refloat.backup.BackupException;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.Transfer;
+import io.refloat.storage.StorageSpace;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -28,7 +29,8 @@ final class RoomClaims {
                 + " MiB, and storage has room for "
                 + (room >> 20)
                 + (promised > 0 ? " beside the restores that are running" : "")
-                + "; drop a table, or add space");
+                + "; "
+                + StorageSpace.WAY_OUT);
       }
       claim(context.operation(), bytes);
     }

@@ -88,7 +88,7 @@ public record AlterTable(
 
   private Next beginSnapshot(Step<ClusterState, ClusterChange, Effect> step) {
     TableState before = tableIn(step.state());
-    if (lossOfCells(before.schema()).isPresent()) {
+    if (leavesSnapshot(step.state())) {
       SnapshotSteps.forUndo(step).begin(before, RowKeyRange.ALL, SnapshotOrigin.ALTER);
     }
     return step.done();
@@ -157,7 +157,17 @@ public record AlterTable(
         .or(() -> refusal(tableIn(state).schema()))
         .or(() -> seen.flatMap(it -> namesake(tableIn(state).schema(), it)))
         .or(() -> tooLarge(state))
-        .or(() -> unconfirmed(tableIn(state).schema()));
+        .or(() -> unconfirmed(tableIn(state).schema()))
+        .or(
+            () ->
+                leavesSnapshot(state)
+                    ? UndoRoom.refusal(state, tableIn(state), RowKeyRange.ALL)
+                    : Optional.empty());
+  }
+
+  @Override
+  public boolean leavesSnapshot(ClusterState state) {
+    return undoable && lossOfCells(tableIn(state).schema()).isPresent();
   }
 
   private Optional<Refusal> namesake(TableDescriptor schema, Seen meant) {

@@ -9,7 +9,6 @@ import io.refloat.coordinator.state.ShardState;
 import io.refloat.coordinator.state.Snapshot;
 import io.refloat.coordinator.state.SnapshotRegistry;
 import io.refloat.coordinator.state.TableState;
-import io.refloat.environment.Feature;
 import io.refloat.procedure.Lock;
 import io.refloat.procedure.Next;
 import io.refloat.procedure.Plan;
@@ -114,11 +113,13 @@ public record CreateSnapshot(String table, String name, long expiresMicros, RowK
                     "snapshot '" + name + "' is about to be taken by another operation"));
   }
 
+  @Override
+  public boolean leavesSnapshot(ClusterState state) {
+    return true;
+  }
+
   private static Optional<Refusal> tooLarge(ClusterState state, TableState table) {
-    long weight = table.shards().size() + table.files().references();
-    if (state.allows(Feature.SNAPSHOT_MANIFESTS)) {
-      weight = Math.min(weight, Snapshot.MOST_PASSING_WEIGHT);
-    }
+    long weight = SnapshotSteps.weightOfParts(state, table, RowKeyRange.ALL);
     return Refusal.when(weight > state.snapshots().room(), Refusal.Kind.INVALID, noRoom());
   }
 

@@ -16,10 +16,11 @@ import io.refloat.procedure.Step;
 import io.refloat.protocol.admin.SnapshotOrigin;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Drops a table. It commits first, so that its shards can be closed without a flush if nothing is
- * to be kept, or there is no room for it.
+ * to be kept.
  *
  * @param undoable whether the table is kept as a snapshot
  */
@@ -45,7 +46,7 @@ public record DropTable(String table, boolean undoable) implements Operation {
               "close each shard and keep its files",
               step -> SnapshotSteps.forUndo(step).walk(ShardWalk::close))
           .then(
-              "discard any that there was no room for",
+              "discard any that are no longer to be kept",
               step -> retire(step, tableIn(step.state())).done())
           .then("remove it", step -> remove(step, table));
     }
@@ -55,20 +56,39 @@ public record DropTable(String table, boolean undoable) implements Operation {
         .then("close its shards and remove it", step -> remove(step, table));
   }
 
+  @Override
+  public Optional<Refusal> refusal(ClusterState state) {
+    return Refusal.unlessTableExists(state, table)
+        .or(
+            () ->
+                undoable
+                    ? UndoRoom.refusal(state, tableIn(state), RowKeyRange.ALL)
+                    : Optional.empty());
+  }
+
+  @Override
+  public boolean leavesSnapshot(ClusterState state) {
+    return undoable;
+  }
+
   /**
-   * A close that has no room for its flush ends only by its server's eviction, or by the undo
-   * giving way, which full disks bring about only after a while. So the flush is tried first.
+   * A close that has no room for its flush ends only by its server's eviction. So on full disks the
+   * flush is tried first.
    */
   private Next checkRoom(Step<ClusterState, ClusterChange, Effect> step) {
     ClusterState state = step.state();
-    if (refusal(state).isPresent() || !state.roomOutlook().doubtsFlushes(step.clock())) {
+    if (refusal(state).isPresent() || !state.roomOutlook().isFull()) {
       return checkLogs(step);
     }
     List<ShardState> left = flushWhileServing(step);
-    if (!left.isEmpty() && step.elapsed().compareTo(LONGEST_WAIT_FOR_ROOM) < 0) {
+    if (left.isEmpty()) {
+      return checkLogs(step);
+    }
+    if (step.elapsed().compareTo(LONGEST_WAIT_FOR_ROOM) < 0) {
       return step.waitFor(left.getLast().id(), BETWEEN_LOOKS);
     }
-    return !left.isEmpty() && state.roomOutlook().lacksRoomFor(tableIn(state), step.clock())
+    return state.allows(Feature.FLUSH_BEFORE_DROP)
+            || state.roomOutlook().hasMuchToFlush(tableIn(state))
         ? step.fail(
             "disks have no room to flush the table for its undo; make room, or drop it for good with --purge")
         : checkLogs(step);

@@ -53,12 +53,11 @@ public final class OwnerShare {
     return ownerIn(submitter)
         .flatMap(
             owner ->
-                operation instanceof CreateSnapshot
-                    ? new OwnerShare(state, owner).unlessRoomForSnapshot()
-                    : operation
-                        .footprint(state)
-                        .flatMap(new OwnerShare(state, owner)::unlessRoomFor)
-                        .or(() -> unlessSpaceFor(state, operation)));
+                operation
+                    .footprint(state)
+                    .flatMap(new OwnerShare(state, owner)::unlessRoomFor)
+                    .or(() -> unlessSpaceFor(state, operation))
+                    .or(() -> new OwnerShare(state, owner).unlessRoomForSnapshotOf(operation)));
   }
 
   /** Or it could fill its space many times over, deleting each fill, and then undo all that. */
@@ -97,17 +96,19 @@ public final class OwnerShare {
                     mostBytes + " bytes of families and attributes"));
   }
 
-  /** Those for undo give way by themselves. */
-  private Optional<Refusal> unlessRoomForSnapshot() {
+  /** Those for undo count, or one owner's deletions could have everybody's refused. */
+  private Optional<Refusal> unlessRoomForSnapshotOf(Refusable operation) {
     long most = SnapshotRegistry.MOST_WEIGHT / PARTS;
     boolean isFull =
-        state.snapshots().weight() >= most
+        operation.leavesSnapshot(state)
+            && state.snapshots().weight() >= most
             && state.snapshots().all().stream()
-                    .filter(it -> !it.head().isForUndo() && owns(it.table()))
+                    .filter(it -> owns(it.table()))
                     .mapToLong(Snapshot::weight)
                     .sum()
                 >= most;
-    return when(isFull, most + " entries of snapshots");
+    return when(
+        isFull, most + " entries of snapshots, with those for undo, which --purge does without");
   }
 
   private Stream<TableState> tablesMatching(String pattern) {

@@ -30,6 +30,11 @@ public interface Refusable extends Procedure<ClusterState, ClusterChange, Effect
     return Optional.empty();
   }
 
+  /** Whether it would add one, for undo or not. Asked only if it is not refused. */
+  default boolean leavesSnapshot(ClusterState state) {
+    return false;
+  }
+
   /** The snapshot for undo whose rows it gives back to their table, if so. */
   default Optional<Snapshot> undoing(ClusterState state) {
     return Optional.empty();

@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 /** Why an operation cannot be done, in one line for whoever asked. */
 public record Refusal(Kind kind, String message) {
   static final String UNDO_IS_LIMITED =
-      "what is kept for undo goes after a day, or sooner if it is purged or room is short";
+      "what is kept for undo goes after a day, or sooner if an operator deletes it, and --purge keeps nothing";
 
   /** What sort of mistake it was. */
   public enum Kind {

@@ -219,9 +219,25 @@ public record ReplaceRows(
 
   @Override
   public Optional<Refusal> refusal(ClusterState state) {
-    return snapshot.isEmpty()
-        ? Refusal.unlessTableExists(state, table)
-        : options.refusal(state, snapshot).or(() -> misfit(state, sourceIn(state).orElseThrow()));
+    Optional<Refusal> unfit =
+        snapshot.isEmpty()
+            ? Refusal.unlessTableExists(state, table)
+            : options
+                .refusal(state, snapshot)
+                .or(() -> misfit(state, sourceIn(state).orElseThrow()));
+    RowKeyRange rows = sourceIn(state).map(it -> it.head().range()).orElse(range);
+    return unfit.or(() -> tableToKeep(state).flatMap(it -> UndoRoom.refusal(state, it, rows)));
+  }
+
+  @Override
+  public boolean leavesSnapshot(ClusterState state) {
+    return tableToKeep(state).isPresent();
+  }
+
+  private Optional<TableState> tableToKeep(ClusterState state) {
+    return state
+        .tableNamed(sourceIn(state).map(Snapshot::table).orElse(table))
+        .filter(_ -> undoable);
   }
 
   private Optional<Refusal> misfit(ClusterState state, Snapshot source) {

@@ -24,8 +24,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 
 /**
- * How a procedure takes a snapshot. One for undo may be deleted at any moment, to make room, and
- * the procedure then goes on without it.
+ * How a procedure takes a snapshot. An operator may delete one for undo at any moment, and the
+ * procedure then goes on without it.
  */
 record SnapshotSteps(Step<ClusterState, ClusterChange, Effect> step, String name) {
   private static final Duration ASK_AGAIN = Duration.ofSeconds(2);
@@ -38,6 +38,17 @@ record SnapshotSteps(Step<ClusterState, ClusterChange, Effect> step, String name
   /** For the snapshot by which the running procedure can be undone. */
   static SnapshotSteps forUndo(Step<ClusterState, ClusterChange, Effect> step) {
     return new SnapshotSteps(step, UndoNames.of(step.id().value()));
+  }
+
+  /** About the most that the parts of a new snapshot will count towards its weight. */
+  static long weightOfParts(ClusterState state, TableState table, RowKeyRange range) {
+    long weight =
+        range.equals(RowKeyRange.ALL)
+            ? table.shards().size() + table.files().references()
+            : state.shardsIn(table, range).mapToLong(it -> 1 + it.contents().files().size()).sum();
+    return state.allows(Feature.SNAPSHOT_MANIFESTS)
+        ? Math.min(weight, Snapshot.MOST_PASSING_WEIGHT)
+        : weight;
   }
 
   Step<ClusterState, ClusterChange, Effect> begin(

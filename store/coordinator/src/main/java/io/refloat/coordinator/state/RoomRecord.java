@@ -4,7 +4,8 @@ import java.time.Duration;
 import java.util.Optional;
 
 /**
- * What coordinators have seen of storage's room and nodes.
+ * What coordinators of earlier builds saw of storage's room and nodes. It is part of the stored
+ * formats, and nothing is decided by it.
  *
  * @param accepted the part of the shortage that no node's absence excuses
  * @param lacksNodes nodes are away, or have only just returned

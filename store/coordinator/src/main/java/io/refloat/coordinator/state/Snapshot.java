@@ -145,9 +145,14 @@ public record Snapshot(
     return (isPassing() ? Math.min(partsWeight, MOST_PASSING_WEIGHT) : partsWeight)
         + stored.manifests().stream().mapToLong(it -> 1 + weightOfKeys(it.range())).sum()
         + stored.bequests().size()
-        + WEIGHT_OF_HEAD
-        + head.schema().families().size()
-        + (ReturningRows.bytesOfRanges(head.schema()) + head.schema().settings().bytes())
+        + weightOfHead(head.schema());
+  }
+
+  /** The memory that the head of a snapshot takes, as so many references to files. */
+  public static long weightOfHead(TableDescriptor schema) {
+    return WEIGHT_OF_HEAD
+        + schema.families().size()
+        + (ReturningRows.bytesOfRanges(schema) + schema.settings().bytes())
             / SCHEMA_BYTES_PER_REFERENCE;
   }
 

@@ -67,7 +67,7 @@ public record SnapshotHead(
         && TimeUnit.MICROSECONDS.convert(engineClock.minus(clock)) >= expiresMicros - createdMicros;
   }
 
-  /** Whether it is kept only so that an operation can be undone, and may be deleted unasked. */
+  /** Whether it is kept only so that an operation can be undone, and expires after a day. */
   public boolean isForUndo() {
     return origin != SnapshotOrigin.OPERATOR;
   }

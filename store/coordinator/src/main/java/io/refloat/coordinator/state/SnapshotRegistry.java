@@ -94,9 +94,14 @@ public final class SnapshotRegistry {
     return weight;
   }
 
-  /** The weight that more snapshots could have, once those for undo had given way. */
+  /** The weight that more snapshots could have. */
   public long room() {
-    return MOST_WEIGHT - (weight - undoWeight);
+    return MOST_WEIGHT - weight;
+  }
+
+  /** The same for undo, which leaves a quarter alone so that no run of deletions stops backups. */
+  public long roomForUndo() {
+    return Math.min(room(), MOST_WEIGHT - MOST_WEIGHT / 4 - undoWeight);
   }
 
   Snapshot get(String name) {

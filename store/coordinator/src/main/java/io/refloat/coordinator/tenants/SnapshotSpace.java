@@ -95,8 +95,8 @@ final class SnapshotSpace {
   }
 
   /**
-   * Those for undo give way when disks fill, and a deletion must free space. Those with a colon in
-   * their names last only while a backup is copied.
+   * Those for undo go by themselves, and a deletion must free space. Those with a colon in their
+   * names last only while a backup is copied.
    */
   private static boolean counts(Snapshot snapshot) {
     return !snapshot.head().isForUndo() && !snapshot.name().contains(":");

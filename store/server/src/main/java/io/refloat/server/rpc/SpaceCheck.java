@@ -22,7 +22,7 @@ final class SpaceCheck {
     }
     return Refusal.newBuilder()
         .setReason(Refusal.Reason.STORAGE_FULL)
-        .setMessage("storage is full: " + space.detail() + "; drop a table, or add space")
+        .setMessage("storage is full: " + space.detail() + "; " + StorageSpace.WAY_OUT)
         .build();
   }
 

@@ -325,7 +325,7 @@ class BackupLimitsTest {
   }
 
   @Test
-  void aRestoreThatLeavesDisksShortGivesWayBeforeAnotherTablesUndo() {
+  void aRestoreThatLeavesDisksShortCostsNoOtherTableItsUndo() {
     PlainCluster.run(
         cluster -> {
           Admin admin = fill(cluster, "t", 24, 120, 100_000);
@@ -341,11 +341,10 @@ class BackupLimitsTest {
           cluster.sleep(Duration.ofMinutes(2));
 
           assertThat(admin.undoOf(drop)).as("the undo").isPresent();
-          assertThat(ended.toString()).contains("ROLLED_BACK", "undo snapshots");
-          assertThat(cluster.storage.space().isShort()).isFalse();
-
-          cluster.storage.leaveFree(45 << 20);
-          cluster.await("it gives way to other data", () -> admin.undoOf(drop).isEmpty());
+          assertThat(ended.getState()).isEqualTo(Operation.State.COMPLETED);
+          assertThat(cluster.storage.space().isShort()).isTrue();
+          admin.run(OperationRequest.undropTable("dropped"));
+          assertThat(cluster.client.table("dropped").scan(Scan.all()).stream()).hasSize(60);
         });
   }
 

@@ -152,10 +152,11 @@ class FullStorageTest {
 
   private static void assertRecoversByADrop(PlainCluster cluster, Table precious)
       throws InterruptedException {
-    assertThat(refusalOf(precious, put("refused")).orElseThrow()).contains("storage is full");
+    assertThat(refusalOf(precious, put("refused")).orElseThrow())
+        .contains("storage is full", "--purge");
     assertThat(precious.get("row")).isPresent();
 
-    cluster.client.admin().run(OperationRequest.dropTable("junk"));
+    cluster.client.admin().run(OperationRequest.dropTable("junk").purging());
 
     cluster.await("a write succeeds", () -> refusalOf(precious, put("later")).isEmpty());
     assertThat(precious.get("refused")).isEmpty();

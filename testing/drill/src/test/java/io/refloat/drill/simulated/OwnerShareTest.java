@@ -28,6 +28,7 @@ import io.refloat.client.RefloatClient;
 import io.refloat.client.RefloatException;
 import io.refloat.client.RefloatException.Code;
 import io.refloat.client.RowChange;
+import io.refloat.coordinator.state.SnapshotRegistry;
 import io.refloat.protocol.access.Level;
 import io.refloat.protocol.admin.Operation;
 import io.refloat.protocol.security.AccessRole;
@@ -39,6 +40,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -72,6 +74,23 @@ class OwnerShareTest {
               a, splitShard("a.1", ByteString.copyFromUtf8("z")), Code.INVALID, OF_SHARDS);
           a.run(alterTable("a.1", List.of(Family.named("g")), List.of()));
           a.run(dropTable("a.1"));
+        });
+  }
+
+  @Test
+  void itsUndoHasATenthOfTheRoomForSnapshots() {
+    PlainCluster.run(
+        cluster -> {
+          Admin a = owner(cluster, "a");
+          root(cluster).run(UndoAndRoomTest.withHeavyHead("a.1"));
+          long fitting = SnapshotRegistry.MOST_WEIGHT / 10 / UndoAndRoomTest.WEIGHT_OF_HEAVY_HEAD;
+
+          assertThatThrownBy(
+                  () -> LongStream.range(0, fitting + 2).forEach(_ -> a.run(truncateTable("a.1"))))
+              .hasMessageContainingAll("the tables of a may together have", "--purge");
+
+          a.run(truncateTable("a.1").purging());
+          root(cluster).run(truncateTable("a.1"));
         });
   }
 

@@ -1,134 +1,127 @@
 package io.refloat.drill.simulated;
 
+import static io.refloat.client.OperationRequest.alterTable;
 import static io.refloat.client.OperationRequest.createSnapshot;
+import static io.refloat.client.OperationRequest.deleteSnapshot;
 import static io.refloat.client.OperationRequest.dropTable;
+import static io.refloat.client.OperationRequest.restoreSnapshot;
+import static io.refloat.client.OperationRequest.truncateTable;
+import static io.refloat.client.OperationRequest.undropTable;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.refloat.client.Admin;
+import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
+import io.refloat.client.RefloatException.Code;
 import io.refloat.client.RowChange;
 import io.refloat.client.Table;
+import io.refloat.coordinator.state.SnapshotRegistry;
 import io.refloat.knownbug.KnownBug;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** What is kept for undo gives way only to a lack of room that lasts, and that it can ease. */
+/** No lack of room costs an undo. A deletion whose undo cannot be kept is refused. */
 class UndoAndRoomTest extends SnapshotTestCase {
-  @Test
-  void aNodeThatIsBackIsGivenTimeToEndTheShortage() {
+  /** A little less than that of each snapshot of a table {@link #withHeavyHead}. */
+  static final int WEIGHT_OF_HEAVY_HEAD = 2_000;
+
+  /** Disks are short, full or exhausted, and a node may be away. */
+  @ParameterizedTest
+  @CsvSource({"20,false", "10,false", "1,false", "10,true"})
+  void anUndoOutlastsAShortageAndATakeover(long freeMb, boolean lacksNodes) {
     run(
         it -> {
           createLarge(it, "large");
-          String kept = it.runUndoably(dropTable("large"));
-          it.cluster().storage.setLacksNodes(true);
-          fillDisksFor(it, Duration.ofSeconds(40));
-          it.cluster().storage.setLacksNodes(false);
-          fillDisksFor(it, Duration.ofMinutes(26));
-          assertThat(it.admin().snapshot(kept)).isPresent();
-
-          fillDisksFor(it, Duration.ofMinutes(5));
-          assertThat(it.admin().snapshot(kept)).isEmpty();
-        });
-  }
-
-  @Test
-  void aSuccessorSparesWhatItsPredecessorSpared() {
-    run(
-        it -> {
-          createLarge(it, "large");
-          String kept = it.runUndoably(dropTable("large"));
-          it.cluster().storage.setLacksNodes(true);
-          fillDisksFor(it, Duration.ofSeconds(40));
+          it.run(dropTable("large"));
+          String truncated = it.runUndoably(truncateTable("t"));
+          it.cluster().storage.setLacksNodes(lacksNodes);
+          it.cluster().storage.setCapacity(64 << 20);
+          it.cluster().storage.leaveFree(freeMb << 20);
+          it.cluster().sleep(Duration.ofMinutes(2));
           it.cluster().kill(PlainCluster.COORDINATOR.host());
-          it.cluster().storage.setLacksNodes(false);
           it.cluster().startCoordinator(it.cluster().storage);
-          fillDisksFor(it, Duration.ofMinutes(26));
-          assertThat(it.admin().snapshot(kept)).isPresent();
+          it.cluster().sleep(Duration.ofMinutes(32));
 
-          fillDisksFor(it, Duration.ofMinutes(5));
-          assertThat(it.admin().snapshot(kept)).isEmpty();
+          it.run(undropTable("large"));
+          it.run(restoreSnapshot(truncated).purging());
+          assertThat(it.rows("large")).containsExactly("r");
+          assertThat(it.rows("t")).isEqualTo(ROWS);
         });
   }
 
   @Test
-  void soDoesOneThatFindsAShortageWhereItsPredecessorSawOnlyTheAbsence() {
+  void writesAreRefusedRatherThanAnUndoGivenUpAndResumeOnceAnOperatorDeletesIt() {
     run(
         it -> {
           createLarge(it, "large");
-          it.cluster().storage.setLacksNodes(true);
+          String kept = it.runUndoably(dropTable("large"));
+          it.cluster().sleep(Duration.ofMinutes(1));
+          it.cluster().storage.setCapacity(64 << 20);
+          it.cluster().storage.leaveFree(15 << 20);
+          it.cluster().sleep(Duration.ofMinutes(1));
+
+          assertThatThrownBy(() -> it.put("t", "new"))
+              .hasMessageContainingAll("storage is full", "--purge", "delete snapshots");
+          it.run(deleteSnapshot(kept));
+          it.cluster().await("there is room", () -> !it.cluster().status().getStorageFull());
+          it.cluster().sleep(Duration.ofSeconds(2));
+          it.put("t", "new");
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"drop", "truncate", "alter"})
+  void aDeletionThatHasNoRoomToFlushIsRolledBackAndNamesTheWayOut(String kind) {
+    run(
+        it -> {
+          createLarge(it, "large");
+          it.cluster().storage.setCapacity(it.cluster().storage.usedBytes());
           it.cluster().sleep(Duration.ofSeconds(3));
-          String kept = it.runUndoably(dropTable("large"));
-          it.cluster().kill(PlainCluster.COORDINATOR.host());
-          it.cluster().storage.setLacksNodes(false);
-          fillDisksFor(it, Duration.ofSeconds(1));
-          it.cluster().startCoordinator(it.cluster().storage);
-          fillDisksFor(it, Duration.ofMinutes(2));
 
-          assertThat(it.admin().snapshot(kept)).isPresent();
+          it.assertRefused(deletion(kind, "large"), Code.ROLLED_BACK, "--purge");
+
+          assertThat(it.rows("large")).containsExactly("r");
+          assertThat(it.admin().snapshots()).isEmpty();
+          it.run(deletion(kind, "large").purging());
+          assertThat(it.cluster().status().getRecoveriesList()).isEmpty();
         });
   }
 
   @Test
-  void andItSparesLaterUndoUntilTheSameHalfHourEnds() {
+  void aDeletionWhoseUndoWouldPassTheLimitOnSnapshotsIsRefused() {
     run(
         it -> {
-          it.cluster().create("large", 1);
-          for (int row = 0; row < 16; row++) {
-            writeLarge(it, "large", "r" + row);
+          String oldest = it.runUndoably(dropTable("t"));
+          it.run(withHeavyHead("heavy"));
+          it.run(createSnapshot("heavy", "s"));
+          it.put("heavy", "r");
+          long fitting = SnapshotRegistry.MOST_WEIGHT / WEIGHT_OF_HEAVY_HEAD;
+
+          assertThatThrownBy(
+                  () ->
+                      LongStream.range(0, fitting).forEach(_ -> it.run(deletion("range", "heavy"))))
+              .hasMessageContaining("its undo cannot be kept");
+
+          for (String kind : List.of("drop", "truncate", "alter")) {
+            it.assertRefused(deletion(kind, "heavy"), Code.INVALID, "--purge");
           }
-          it.admin().run(OperationRequest.flushTable("large"));
-          it.cluster().storage.setLacksNodes(true);
-          it.cluster().storage.setCapacity(256 << 20);
-          it.cluster().storage.leaveFree(40 << 20);
-          it.cluster().sleep(Duration.ofSeconds(25));
-          it.cluster().storage.setLacksNodes(false);
-          it.cluster().sleep(Duration.ofMinutes(26));
-          restartCoordinator(it);
-          it.cluster().sleep(Duration.ofSeconds(30));
-          String kept = it.runUndoably(dropTable("large"));
-          it.cluster().sleep(Duration.ofMinutes(2));
-          assertThat(it.admin().snapshot(kept)).isPresent();
-
-          it.cluster().sleep(Duration.ofMinutes(2));
-          assertThat(it.admin().snapshot(kept)).isEmpty();
+          it.assertRefused(restoreSnapshot("s"), Code.INVALID, "--purge");
+          it.run(alterTable("heavy", List.of(Family.named("g")), List.of()));
+          it.run(createSnapshot("heavy", "operators-still-have-room"));
+          it.run(deletion("range", "heavy").purging());
+          it.cluster().sleep(Duration.ofSeconds(5));
+          assertThat(it.rows("heavy")).containsExactly("r");
+          it.run(restoreSnapshot(oldest));
+          assertThat(it.rows("t")).isEqualTo(ROWS);
         });
-  }
-
-  @Test
-  void aTakeoverWithNoAbsenceLetsADropMakeRoom() {
-    run(
-        it -> {
-          createLarge(it, "large");
-          String kept = it.runUndoably(dropTable("large"));
-          restartCoordinator(it);
-          fillDisksFor(it, Duration.ofSeconds(30));
-
-          assertThat(it.admin().snapshot(kept)).isEmpty();
-        });
-  }
-
-  @Test
-  void soDoesOneAmidAnAbsenceThatBeganAfterTheShortage() {
-    run(
-        it -> {
-          createLarge(it, "large");
-          String kept = it.runUndoably(dropTable("large"));
-          fillDisksFor(it, Duration.ofSeconds(10));
-          restartCoordinator(it);
-          it.cluster().storage.setLacksNodes(true);
-          fillDisksFor(it, Duration.ofSeconds(30));
-
-          assertThat(it.admin().snapshot(kept)).isEmpty();
-        });
-  }
-
-  private static void restartCoordinator(Session it) {
-    it.cluster().kill(PlainCluster.COORDINATOR.host());
-    it.cluster().startCoordinator(it.cluster().storage);
   }
 
   @Test
@@ -143,111 +136,6 @@ class UndoAndRoomTest extends SnapshotTestCase {
           assertThat(it.cluster().status().getRecoveriesList())
               .as("recoveries of healthy servers")
               .isEmpty();
-        });
-  }
-
-  @Test
-  void aShortageThatAnAbsenceOnlyHidIsNotTakenForANewOne() {
-    run(
-        it -> {
-          createLarge(it, "large");
-          fillDisksFor(it, Duration.ofSeconds(30));
-          it.cluster().storage.setLacksNodes(true);
-          it.cluster().sleep(Duration.ofSeconds(30));
-          it.cluster().storage.setLacksNodes(false);
-          fillDisksFor(it, Duration.ofSeconds(20));
-          String kept = it.runUndoably(dropTable("large"));
-          fillDisksFor(it, Duration.ofSeconds(30));
-
-          assertThat(it.admin().snapshot(kept)).isEmpty();
-        });
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void butOneThatEndedDuringAnAbsenceAndThatRepairBringsBackIs(boolean isStillAway) {
-    run(
-        it -> {
-          createLarge(it, "large");
-          fillDisksFor(it, Duration.ofSeconds(30));
-          it.cluster().storage.setLacksNodes(true);
-          it.cluster().sleep(Duration.ofSeconds(30));
-          String kept = it.runUndoably(dropTable("large"));
-          it.cluster().storage.setLacksNodes(isStillAway);
-          it.cluster().sleep(Duration.ofSeconds(3));
-
-          fillDisksFor(it, Duration.ofMinutes(2));
-          assertThat(it.admin().snapshot(kept)).as("the undo").isPresent();
-        });
-  }
-
-  @Test
-  @KnownBug(id = "CO17", failsWith = "what the drop keeps")
-  void aDropMakesRoomThoughANodeWasAwayForAMomentAsTheDisksFilled() {
-    run(
-        it -> {
-          createLarge(it, "large");
-          String kept = it.runUndoably(dropTable("large"));
-          it.cluster().storage.setLacksNodes(true);
-          fillDisksFor(it, Duration.ofSeconds(3));
-          it.cluster().storage.setLacksNodes(false);
-          fillDisksFor(it, Duration.ofMinutes(1));
-
-          assertThat(it.admin().snapshot(kept)).as("what the drop keeps").isEmpty();
-        });
-  }
-
-  @Test
-  void anAbsenceThatNoCoordinatorSawSparesTheUndoToo() {
-    run(
-        it -> {
-          createLarge(it, "large");
-          String kept = it.runUndoably(dropTable("large"));
-          it.cluster().kill(PlainCluster.COORDINATOR.host());
-          it.cluster().storage.setLacksNodes(true);
-          fillDisksFor(it, Duration.ofMinutes(2));
-          it.cluster().storage.setLacksNodes(false);
-          it.cluster().startCoordinator(it.cluster().storage);
-          fillDisksFor(it, Duration.ofMinutes(2));
-
-          assertThat(it.admin().snapshot(kept)).as("the undo").isPresent();
-        });
-  }
-
-  @Test
-  void soDoesOneThatNoServerSawEitherForHalfAnHour() {
-    run(
-        it -> {
-          createLarge(it, "large");
-          String kept = it.runUndoably(dropTable("large"));
-          it.cluster().liveServers().forEach(it.cluster()::kill);
-          it.cluster().kill(PlainCluster.COORDINATOR.host());
-          it.cluster().storage.setLacksNodes(true);
-          fillDisksFor(it, Duration.ofMinutes(2));
-          it.cluster().storage.setLacksNodes(false);
-          it.cluster().startCoordinator(it.cluster().storage);
-          fillDisksFor(it, Duration.ofMinutes(1));
-          it.cluster().startServer("server-1", it.cluster().storage);
-
-          fillDisksFor(it, Duration.ofMinutes(29));
-          assertThat(it.admin().snapshot(kept)).as("the undo").isPresent();
-          fillDisksFor(it, Duration.ofMinutes(2));
-          assertThat(it.admin().snapshot(kept)).isEmpty();
-        });
-  }
-
-  @Test
-  void disksThatServersSawFillWithNoAbsenceAndNoCoordinatorCostTheUndo() {
-    run(
-        it -> {
-          createLarge(it, "large");
-          String kept = it.runUndoably(dropTable("large"));
-          it.cluster().kill(PlainCluster.COORDINATOR.host());
-          fillDisksFor(it, Duration.ofMinutes(2));
-          it.cluster().startCoordinator(it.cluster().storage);
-
-          fillDisksFor(it, Duration.ofSeconds(30));
-          assertThat(it.admin().snapshot(kept)).isEmpty();
         });
   }
 
@@ -267,9 +155,10 @@ class UndoAndRoomTest extends SnapshotTestCase {
     run(
         it -> {
           exhaustDisksAmidAnAbsence(it);
+          it.cluster().storage.leaveFree(100_000);
           it.run(dropTable("t"));
           long id = it.admin().submit(dropTable("large"));
-          it.cluster().sleep(Duration.ofSeconds(10));
+          assertThat(Admin.hasEnded(it.admin().await(id, Duration.ofSeconds(10)))).isFalse();
 
           it.cluster().storage.setCapacity(Long.MAX_VALUE);
 
@@ -278,6 +167,7 @@ class UndoAndRoomTest extends SnapshotTestCase {
           it.run(OperationRequest.undropTable("t"));
           assertThat(it.rows("large")).containsExactly("r");
           assertThat(it.rows("t")).isEqualTo(ROWS);
+          assertThat(it.cluster().status().getRecoveriesList()).isEmpty();
         });
   }
 
@@ -289,66 +179,7 @@ class UndoAndRoomTest extends SnapshotTestCase {
   }
 
   @Test
-  void anAbsenceExcusesAShortageForHalfAnHour() {
-    run(
-        it -> {
-          createLarge(it, "large");
-          String kept = it.runUndoably(dropTable("large"));
-          it.cluster().storage.setLacksNodes(true);
-          fillDisksFor(it, Duration.ofMinutes(29));
-          assertThat(it.admin().snapshot(kept)).isPresent();
-
-          fillDisksFor(it, Duration.ofMinutes(2));
-          assertThat(it.admin().snapshot(kept)).isEmpty();
-        });
-  }
-
-  @Test
-  void butNotOneThatWasThereBeforeIt() {
-    run(
-        it -> {
-          createLarge(it, "large");
-          String kept = it.runUndoably(dropTable("large"));
-          fillDisksFor(it, Duration.ofSeconds(10));
-          it.cluster().storage.setLacksNodes(true);
-          fillDisksFor(it, Duration.ofSeconds(30));
-
-          assertThat(it.admin().snapshot(kept)).isEmpty();
-        });
-  }
-
-  @Test
-  void disksThatAreFullForSomeSecondsCostNoUndo() {
-    run(
-        it -> {
-          createLarge(it, "large");
-          String kept = it.runUndoably(dropTable("large"));
-          fillDisksFor(it, Duration.ofSeconds(15));
-
-          assertThat(it.admin().snapshot(kept)).isPresent();
-        });
-  }
-
-  @Test
-  void disksThatStayFullCostOnlyWhatFreesRoom() {
-    run(
-        it -> {
-          createLarge(it, "large");
-          createLarge(it, "shared");
-          it.run(createSnapshot("shared", "s"));
-          String small = it.runUndoably(dropTable("t"));
-          String shared = it.runUndoably(dropTable("shared"));
-          it.runUndoably(dropTable("large"));
-          fillDisksFor(it, Duration.ofSeconds(40));
-
-          assertThat(it.admin().snapshots())
-              .map(kept -> kept.getName())
-              .containsExactlyInAnyOrder("s", small, shared);
-        });
-  }
-
-  @Test
-  void anUndoWhoseRestoreWaitsForRoomDoesNotShieldTheOthers() {
+  void aRestoreWaitsForRoomAndTakesNoOtherUndo() {
     run(
         it -> {
           createLarge(it, "large");
@@ -363,7 +194,7 @@ class UndoAndRoomTest extends SnapshotTestCase {
           it.cluster().sleep(Duration.ofSeconds(40));
 
           assertThat(Admin.hasEnded(it.admin().operation(restore))).as("it waits").isFalse();
-          assertThat(it.admin().snapshot(other)).as("the undo that is not in use").isEmpty();
+          assertThat(it.admin().snapshot(other)).as("the undo that is not in use").isPresent();
           it.cluster().storage.setCapacity(Long.MAX_VALUE);
           it.admin().await(restore);
           assertThat(it.rows("large")).containsExactly("r");
@@ -371,7 +202,7 @@ class UndoAndRoomTest extends SnapshotTestCase {
   }
 
   @Test
-  void editsThatWereHandedOverTakeNoRoomOnDisks() {
+  void anUndoOfEditsThatWereHandedOverIsKeptToo() {
     run(
         it -> {
           Table table = it.cluster().create("busy", 32);
@@ -390,6 +221,21 @@ class UndoAndRoomTest extends SnapshotTestCase {
 
           assertThat(it.admin().undoOf(id)).isPresent();
         });
+  }
+
+  /** Its attributes are the quickest way to the limit on snapshots. */
+  static OperationRequest withHeavyHead(String table) {
+    return OperationRequest.createTable(table, List.of(Family.named("f")), List.of())
+        .withAttributes(Map.of("a", "v".repeat(WEIGHT_OF_HEAVY_HEAD * 128)));
+  }
+
+  private static OperationRequest deletion(String kind, String table) {
+    return switch (kind) {
+      case "drop" -> dropTable(table);
+      case "truncate" -> truncateTable(table);
+      case "range" -> OperationRequest.deletePrefix(table, ByteString.copyFromUtf8("none"));
+      default -> alterTable(table, List.of(Family.named("g")), List.of("f"));
+    };
   }
 
   private static void createLarge(Session it, String table) {

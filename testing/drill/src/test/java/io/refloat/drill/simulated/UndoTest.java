@@ -5,19 +5,15 @@ import static io.refloat.client.OperationRequest.abandonLost;
 import static io.refloat.client.OperationRequest.alterTable;
 import static io.refloat.client.OperationRequest.cloneTable;
 import static io.refloat.client.OperationRequest.compactTable;
-import static io.refloat.client.OperationRequest.createSnapshot;
 import static io.refloat.client.OperationRequest.deleteSnapshot;
 import static io.refloat.client.OperationRequest.dropTable;
 import static io.refloat.client.OperationRequest.restoreSnapshot;
-import static io.refloat.client.OperationRequest.truncateTable;
 import static io.refloat.client.OperationRequest.undropTable;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import io.refloat.client.Cells;
 import io.refloat.client.Family;
 import io.refloat.client.RefloatException.Code;
-import io.refloat.client.RowChange;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.admin.ServerLocation;
 import io.refloat.protocol.admin.SnapshotSummary;
@@ -26,7 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** What deletes cells can be taken back, for as long as there is room. */
+/** What deletes cells can be taken back, for a day. */
 class UndoTest extends SnapshotTestCase {
   @Test
   void theLastDropIsUndoneWithWhatWasNotFlushed() {
@@ -124,29 +120,6 @@ class UndoTest extends SnapshotTestCase {
                       .orElseThrow()
                       .cells())
               .hasSize(2);
-        });
-  }
-
-  @Test
-  void whatIsKeptForUndoGivesWayBeforeAWriteIsRefused() {
-    run(
-        it -> {
-          it.run(createSnapshot("t", "s"));
-          it.cluster().storage.setCapacity(16 << 20);
-          var value = new byte[64 << 10];
-          for (int i = 1; i <= 400; i++) {
-            it.cluster().simulation.random().nextBytes(value);
-            it.table("t")
-                .write(
-                    RowChange.of("r" + i).put("f", copyFromUtf8("q"), ByteString.copyFrom(value)));
-            it.cluster().sleep(Duration.ofMillis(200));
-            if (i % 20 == 0) {
-              it.run(truncateTable("t"));
-            }
-          }
-          assertThat(it.admin().snapshot("s")).isPresent();
-          assertThat(it.admin().operations(false))
-              .anyMatch(op -> op.getSubmitter().equals("cluster (disks are nearly full)"));
         });
   }
 }

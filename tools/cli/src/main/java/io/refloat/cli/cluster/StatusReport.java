@@ -12,6 +12,7 @@ import io.refloat.cli.operations.LossListing;
 import io.refloat.localcluster.CoordinatorView;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.admin.ClusterStatus;
+import io.refloat.storage.StorageSpace;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -171,8 +172,8 @@ record StatusReport(
 
   private String storageText() {
     if (Boolean.TRUE.equals(storage.full())) {
-      return "\nStorage is FULL, so writes are refused: %s. Drop a table, or add space."
-          .formatted(storage.detail());
+      return "\nStorage is FULL, so writes are refused: %s. To make room, %s."
+          .formatted(storage.detail(), StorageSpace.WAY_OUT);
     }
     return storage.detail() == null
         ? ""

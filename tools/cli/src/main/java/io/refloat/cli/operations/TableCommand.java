@@ -204,11 +204,6 @@ public final class TableCommand {
     }
 
     @Override
-    String nothingKept() {
-      return "No snapshot is kept by which to undo this.";
-    }
-
-    @Override
     List<String> notes() {
       return FamilyText.agesInWords(set);
     }

@@ -14,7 +14,7 @@ abstract class UndoableCommand extends OperationCommand {
   @Option(
       names = "--purge",
       description =
-          "Free the space at once. Otherwise this can be undone for a day, unless room runs short.")
+          "Free the space at once. Otherwise this can be undone for a day, or is refused.")
   private boolean purge;
 
   abstract OperationRequest deletion();
@@ -25,10 +25,6 @@ abstract class UndoableCommand extends OperationCommand {
   /** The command that takes it back. */
   String undoCommand(SnapshotSummary kept) {
     return "refloat table restore " + kept.getName() + " --yes";
-  }
-
-  String nothingKept() {
-    return "This cannot be undone: room is short.";
   }
 
   @Override
@@ -50,7 +46,7 @@ abstract class UndoableCommand extends OperationCommand {
               admin
                   .undoOf(id)
                   .map(it -> "To undo this within a day: " + undoCommand(it))
-                  .orElse(nothingKept()));
+                  .orElse("No snapshot is kept by which to undo this."));
     } catch (RefloatException _) {
       // The operation has completed, so the command must not seem to have failed.
       output().note("'refloat snapshot list' shows whether this can be undone.");
