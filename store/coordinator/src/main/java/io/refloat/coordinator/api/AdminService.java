@@ -260,7 +260,7 @@ public final class AdminService {
       return versions.finalization().thenApply(Refusable.class::cast);
     }
     if (!request.hasAbandonLost()) {
-      return CompletableFuture.completedFuture(OperationParser.operation(request));
+      return CompletableFuture.completedFuture(ConditionsParser.operation(request));
     }
     List<String> paths = OperationParser.lostPaths(request);
     boolean areOff = request.getAbandonLost().getServersAreOff();
@@ -402,6 +402,7 @@ public final class AdminService {
           case INVALID -> Status.INVALID_ARGUMENT;
           case NOT_FOUND -> Status.NOT_FOUND;
           case ALREADY_EXISTS -> Status.ALREADY_EXISTS;
+          case UNMET_CONDITION -> Status.FAILED_PRECONDITION;
         };
     return status.withDescription(refusal.message());
   }

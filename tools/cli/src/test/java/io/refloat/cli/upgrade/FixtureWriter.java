@@ -12,6 +12,7 @@ import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.ShardInfo;
 import io.refloat.fileservice.client.FileService;
+import io.refloat.protocol.admin.Conditions;
 import io.refloat.protocol.admin.Operation;
 import io.refloat.protocol.admin.ServerStatus;
 import io.refloat.storage.FileReader;
@@ -179,6 +180,9 @@ final class FixtureWriter {
         () ->
             admin.shards(PLAIN).stream()
                 .allMatch(it -> it.server() != null && !isOn(it, "server-3")));
+    // It waits behind the split, and will change nothing.
+    var isDisabled = Conditions.newBuilder().setDisabled(true).build();
+    admin.submit(OperationRequest.truncateTable(PLAIN).onlyIf(isDisabled).thenEnabling());
     List<Operation> live = admin.operations(true);
     cluster.kill(List.of("coordinator-1", "server-1", "server-2"));
     live.forEach(it -> IO.println("under way: " + it.getDescription() + ", at: " + it.getStep()));
