@@ -71,12 +71,12 @@ public final class Callers {
     Context.current().withValue(UPLOAD, took).run(handOver);
   }
 
-<<<<<<< HEAD
   /** The newest cluster version that the caller's build knows, if it has said. */
   public static Optional<ClusterVersion> newestVersion() {
     return Optional.ofNullable(VERSIONS.get())
         .map(it -> PeerVersion.parse(it).supported().newest());
-=======
+  }
+
   /**
    * For a handler that holds a write after the first part of its reply. If the write has waited for
    * its turn, it keeps that until the result is run, which must be just once.
@@ -84,7 +84,6 @@ public final class Callers {
   public static Runnable keepTurn() {
     BulkyWriteQueue.Turn turn = TURN.get();
     return turn == null ? () -> {} : turn.keep();
->>>>>>> main
   }
 
   /** Makes something of a caller's hashes. */

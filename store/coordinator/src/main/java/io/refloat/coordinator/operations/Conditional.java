@@ -115,6 +115,11 @@ public record Conditional(Refusable operation, Conditions conditions, boolean th
   }
 
   @Override
+  public boolean leavesSnapshot(ClusterState state) {
+    return operation.leavesSnapshot(state);
+  }
+
+  @Override
   public Optional<Snapshot> undoing(ClusterState state) {
     return operation.undoing(state);
   }
