@@ -140,8 +140,7 @@ final class PeerCalls {
   }
 
   /** gRPC's calls are not safe to share, and another thread may be cancelling this one. */
-  private <Q> void sendUnlessOver(
-      ClientCall<Q, ?> call, Q request, CompletableFuture<?> reply) {
+  private <Q> void sendUnlessOver(ClientCall<Q, ?> call, Q request, CompletableFuture<?> reply) {
     noteProgress();
     synchronized (reply) {
       if (!reply.isDone()) {
