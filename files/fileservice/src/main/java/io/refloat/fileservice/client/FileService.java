@@ -61,6 +61,7 @@ public final class FileService implements SharedStorage {
   private final Sealer sealer;
   private final ListedLosses losses;
   private final LogFencer fencer;
+  private final AbandonedFiles abandoned;
 
   private FileService(
       List<Address> catalogMembers,
@@ -81,6 +82,7 @@ public final class FileService implements SharedStorage {
     sealer = new Sealer(nodes, names, fences, followed);
     losses = new ListedLosses(nodes, names, sealer);
     fencer = new LogFencer(nodes, names, retries, fences, sealer, losses, this::readSpan);
+    abandoned = new AbandonedFiles(nodes, names, closed::isDone);
   }
 
   public static FileService connect(List<Address> catalogMembers) {
@@ -156,6 +158,7 @@ public final class FileService implements SharedStorage {
         nodes,
         names,
         retries,
+        abandoned,
         path,
         side,
         file -> new ReplicatedFileReader(nodes, lookups, retries, path, file));
