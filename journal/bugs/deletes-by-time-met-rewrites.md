@@ -12,7 +12,7 @@ A column has versions 1 and 2 in a file, under a limit of 2. A delete takes vers
 Rewrites apply the present limits to an old stretch of history. That was safe while a delete took all earlier versions with it. The same could happen to a seal, a merge of runs or a spill.
 
 **Fix.** A rewrite counts no versions if a delete that spares older ones lies after its inputs, and may have been made under other limits (`EarlierDeletes`). A shard knows that of its own deletes. Those of earlier owners are all in doubt.
-A file's summary now says whether it has such a tombstone, in one byte that is written only then. A compaction for garbage that could not count takes all files instead, after a flush. Spills never count, since the rest of the log is unread.
+A file's summary now says whether it has such a tombstone, in one byte that is written only then. A compaction for garbage that could not count takes all files instead, after a flush. Spills never count, since the rest of the log is unread. That rule had two holes, and [was replaced](compactions-counted-deleted-versions.md).
 
 | option | why not |
 |---|---|

@@ -1,6 +1,6 @@
 # Giving up a damaged file took values for its structure
 
-Ids: N9. Status: fixed, as far as cells that nobody wrote go. What a salvage may drop is stated in the manual.
+Ids: N9. Status: fixed in part. A salvage can still drop sound blocks.
 
 Found by: the developer, by reading.
 
@@ -46,4 +46,6 @@ A new format, with a secret of the file's under each checksum, would cure this w
 If the index that names them is lost too, sound blocks can be dropped: up to 1 MB beside a gap, large values just before one, and a lookalike of an index. The operator has given the file up by then, and `lost list` has named all of its keys.
 Format 1 had no chunks, so a value of over 512 KB in such a file is not covered.
 
-Tests: in `SalvagedCellsTest`, `aValueThatHoldsARunIsNotTakenForCells` was the expected failure. It and the three that follow it were seen to fail. `withNoIndexAtAllAGapCostsAtMostAMegabyteMore` asserts the bound.
+Tests: in `SalvagedCellsTest`, `aValueThatHoldsARunIsNotTakenForCells` was the expected failure. It and the three that follow it were seen to fail. `withNoIndexAtAllAGapCostsAtMostAMegabyteMore` asserts the bound, and `withNoIndexAtAllAGapCostsOnlyItsOwnBlocks` is the expected failure for the rest.
+
+The cure for new files is a format in which each block's checksum covers its file and offset. It has not been tried.

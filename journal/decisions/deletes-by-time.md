@@ -34,7 +34,7 @@ Whole gaps are taken, so a later tombstone covers an earlier one, and a flush ke
 
 **The newest version** is resolved against the row as it was before the change, which is what HBase does. A caller that sends its puts first and its deletes last then gets HBase's rule that a delete hides the puts of its own batch.
 
-**A rewrite that ends before such a delete counts no versions** if the limits may have changed since. The first design lacked this, and took only the gaps in which it found a dead version. [Both were wrong](../bugs/deletes-by-time-met-rewrites.md).
+**A rewrite that ends before such a delete counts no versions** if the limits may have changed since. The first design lacked this, and took only the gaps in which it found a dead version. [Both were wrong](../bugs/deletes-by-time-met-rewrites.md). A compaction now assumes that of [every such delete that is flushed or inherited](../bugs/compactions-counted-deleted-versions.md).
 
 ## Costs and limits
 
