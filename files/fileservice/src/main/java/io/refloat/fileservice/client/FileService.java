@@ -19,6 +19,7 @@ import io.refloat.protocol.files.EntryReply;
 import io.refloat.protocol.files.Log;
 import io.refloat.protocol.files.Retirement;
 import io.refloat.protocol.files.Segment;
+import io.refloat.storage.CopyMap;
 import io.refloat.storage.FencedLog;
 import io.refloat.storage.FileReader;
 import io.refloat.storage.FileRemains;
@@ -60,6 +61,7 @@ public final class FileService implements SharedStorage {
   private final Sealer sealer;
   private final ListedLosses losses;
   private final LogFencer fencer;
+  private final AbandonedFiles abandoned;
 
   private FileService(
       List<Address> catalogMembers,
@@ -80,6 +82,7 @@ public final class FileService implements SharedStorage {
     sealer = new Sealer(nodes, names, fences, followed);
     losses = new ListedLosses(nodes, names, sealer);
     fencer = new LogFencer(nodes, names, retries, fences, sealer, losses, this::readSpan);
+    abandoned = new AbandonedFiles(nodes, names, closed::isDone);
   }
 
   public static FileService connect(List<Address> catalogMembers) {
@@ -155,6 +158,7 @@ public final class FileService implements SharedStorage {
         nodes,
         names,
         retries,
+        abandoned,
         path,
         side,
         file -> new ReplicatedFileReader(nodes, lookups, retries, path, file));
@@ -330,6 +334,11 @@ public final class FileService implements SharedStorage {
                     node ->
                         new StorageNode(node.getName(), StorageNode.FILE_NODE, node.getAddress())))
         .toList();
+  }
+
+  @Override
+  public Optional<CopyMap> copyMap() {
+    return Optional.of(new CatalogCopyMap(nodes, names));
   }
 
   @Override

@@ -12,8 +12,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A ledger that follows the logs, for one thread. A restart, a standby and the maker of snapshots
@@ -39,11 +43,18 @@ public final class LogReplayer<S, C, E> implements AutoCloseable {
   public record Inheritance<S, C, E>(
       EngineState<S, C, E> ledger, CommitMark committed, List<ByteBuffer> carried) {}
 
+  private static final Logger log = LoggerFactory.getLogger(LogReplayer.class);
   private static final Duration FENCED_READ_WAIT = Duration.ofMillis(100);
   private static final int LONG_STRETCH_BYTES = 64 << 10;
 
   private final ProcedureStore<S, C, E> archive;
   private final IntConsumer onRecords;
+
+  /**
+   * Of the generations that may have to be read again, whether the first end met was the twin's.
+   */
+  private final NavigableMap<Long, Boolean> endedInTwin = new TreeMap<>();
+
   private EngineState<S, C, E> ledger;
   private Side sideOfSnapshot;
   private ProcedureLogPosition position;
@@ -138,10 +149,21 @@ public final class LogReplayer<S, C, E> implements AutoCloseable {
     reader.turnToOther();
   }
 
-  /** Moves on from the end of one log to the next, which the counter must have reached. */
+  /**
+   * Moves on from the end of one log to the next, which the counter must have reached. The logs lie
+   * on one side, so after one has failed the twins come first: each failure can take many seconds.
+   */
   public void nextLog() {
+    GenerationReader ended = reader;
     close();
-    reader = readerOf(generation() + 1);
+    endedInTwin.headMap(position.generation()).clear();
+    if (ended.generation() >= readAgainFor) {
+      endedInTwin.put(ended.generation(), ended.isOnTwin());
+    }
+    reader = readerOf(ended.generation() + 1);
+    if (ended.shunsLog() && generation() >= readAgainFor) {
+      reader.shunLog();
+    }
   }
 
   /** Takes the place of a snapshot that is ahead, if there is one. */
@@ -149,6 +171,9 @@ public final class LogReplayer<S, C, E> implements AutoCloseable {
     EngineSnapshot<S, C, E> snapshot = archive.newestAfter(position).orElse(null);
     if (snapshot == null) {
       return false;
+    }
+    if (gap != null) {
+      archive.failures().noteSkip(position.index(), snapshot.position().index(), gap);
     }
     ledger = snapshot.ledger();
     sideOfSnapshot = snapshot.side();
@@ -177,6 +202,10 @@ public final class LogReplayer<S, C, E> implements AutoCloseable {
 
   /** Fences every generation before {@code successor}, and reads each to its end. */
   public void finishBefore(long successor, GenerationFence fence) {
+    // Only a later entry shows that the end of one log was the end of its twin too.
+    if (lastRead.generation() < generation()) {
+      readOnFromLedger(heldBack.released());
+    }
     GenerationReader fenced = null;
     Map<StoragePath, Long> ends = Map.of();
     while (generation() < successor) {
@@ -240,11 +269,18 @@ public final class LogReplayer<S, C, E> implements AutoCloseable {
     var counting = new ArrayList<Placed>();
     try {
       entries.forEach(it -> heldBack.add(it, counting));
-    } catch (IllegalStateException missing) {
-      readAgainFromTwin(before, missing);
+    } catch (LogGapException missing) {
+      readAgainFromOthers(before, missing);
       return Found.PROGRESS;
     }
-    apply(counting);
+    try {
+      apply(counting);
+    } catch (RuntimeException e) {
+      // Its checksum was right, and its writer has applied it.
+      String what = "applying the entry of index " + position.index();
+      archive.failures().noteIfBug(what, e);
+      throw new IllegalStateException("a bug in " + what + ": " + e, e);
+    }
     if (entries.isEmpty()) {
       return Found.NOTHING;
     }
@@ -254,10 +290,14 @@ public final class LogReplayer<S, C, E> implements AutoCloseable {
   }
 
   /** An earlier log may have ended too soon, on disks that went back in time. */
-  private void readAgainFromTwin(CommitMark applied, IllegalStateException missing) {
+  private void readAgainFromOthers(CommitMark applied, LogGapException missing) {
     if (readAgainFor >= generation()) {
       throw missing;
     }
+    log.warn(
+        "Reading the other logs before generation {}, which does not follow on: {}",
+        generation(),
+        missing.getMessage());
     readAgainFor = generation();
     readOnFromLedger(applied);
   }
@@ -285,10 +325,8 @@ public final class LogReplayer<S, C, E> implements AutoCloseable {
   }
 
   private GenerationReader readerOf(long generation) {
-    var opened =
-        new GenerationReader(
-            archive.storage(), archive.layout(), generation, entryAfterLedger(generation));
-    if (generation < readAgainFor) {
+    var opened = new GenerationReader(archive, generation, entryAfterLedger(generation));
+    if (generation < readAgainFor && !endedInTwin.getOrDefault(generation, false)) {
       opened.turnTo(archive.layout().twin(generation));
     }
     return opened;
