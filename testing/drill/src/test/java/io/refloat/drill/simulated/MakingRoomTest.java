@@ -107,7 +107,7 @@ class MakingRoomTest extends SnapshotTestCase {
 
           it.run(deleteRange("large", copyFromUtf8(key(2)), copyFromUtf8(key(28))).purging());
 
-          it.cluster().sleep(Duration.ofSeconds(120));
+          it.cluster().sleep(Duration.ofMinutes(2));
           assertThat(it.rows("large")).hasSize(4);
           assertThat(it.cluster().status().getStorageFull()).as("storage is full").isFalse();
         });

@@ -34,7 +34,7 @@ class SlowFileTest {
           FileWriter writer = it.service.connect().createFile(new StoragePath("unfinished"));
           writer.write(ByteBuffer.allocate(20 * PIECE_BYTES));
           it.driver.sleep(RepairScenario.SECOND);
-          it.service.clients.getLast().kill();
+          it.service.clients.getLast().pause();
 
           changeLeadersFor(it, 56);
           assertThat(copiesIn(it.folder)).isEqualTo(3);
