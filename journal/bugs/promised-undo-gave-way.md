@@ -36,7 +36,7 @@ The guesses went with the mechanism: `DiskShortage`, `AbsenceGrace`, `UndoSizes`
 - Disks that undo fills refuse writes until an operator acts or the day ends. A cluster that drops or truncates much must have room for a day of it, or purge.
 - A plain drop frees nothing, and one with no room at all for its flush is rolled back, however small it is.
 - If the last room goes just after a drop's commit, its servers are evicted to save the undo ([BS3](drop-without-room-evicts-a-server.md)). That used to happen only after a file node's absence.
-- Undo does not count towards a tenant's limit on space. So one that fills and truncates its tables over and over can now fill the disks, until an admin deletes its undo.
+- A tenant's undo now [counts past three times its limit on space](backups-and-undo-hid-from-a-limit.md), or it could fill the disks.
 - Coordinators of an earlier build still give undo up while one of them is active.
 
 ## Tests

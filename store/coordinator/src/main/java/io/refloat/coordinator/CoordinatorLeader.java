@@ -132,7 +132,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
     rules = new RulesPublisher(term);
     transfers = new TransferRunner(term, settings.manifestBytes());
     schedules = new BackupScheduler(term);
-    tenancy = new Tenancy(term, rules, loads);
+    tenancy = new Tenancy(term, rules, loads, transfers::snapshotsOfOwners);
     rights = new CallerRights(term, rules::durable);
     storer = new SnapshotStorer(term, settings.manifestBytes());
     loader = new SnapshotLoader(term);

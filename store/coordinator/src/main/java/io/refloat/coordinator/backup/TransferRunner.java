@@ -8,10 +8,12 @@ import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.core.Term;
 import io.refloat.coordinator.core.TransferOrder;
 import io.refloat.coordinator.gc.UnreferencedFileScan;
+import io.refloat.coordinator.operations.OwnerShare;
 import io.refloat.coordinator.snapshots.ManifestNumber;
 import io.refloat.coordinator.state.Transfer;
 import io.refloat.procedure.NotActiveException;
 import io.refloat.procedure.ProcedureId;
+import io.refloat.procedure.View;
 import io.refloat.storage.StorageException;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -62,6 +65,20 @@ public final class TransferRunner {
         launch(context);
       }
     }
+  }
+
+  /** The snapshots of the backups that owners have submitted, who also chose how slow those are. */
+  public synchronized Set<String> snapshotsOfOwners(View<?> view) {
+    return queues.values().stream()
+        .flatMap(List::stream)
+        .filter(it -> !it.order().restore())
+        .filter(
+            it ->
+                view.procedure(new ProcedureId(it.operation()))
+                    .flatMap(status -> OwnerShare.ownerIn(status.submitter()))
+                    .isPresent())
+        .map(it -> it.order().snapshot())
+        .collect(Collectors.toSet());
   }
 
   public void discard(Effect.DiscardTransfer effect) {

@@ -1,5 +1,6 @@
 package io.refloat.coordinator.tenants;
 
+import com.google.common.math.LongMath;
 import io.refloat.coordinator.core.CallResult;
 import io.refloat.coordinator.core.Term;
 import io.refloat.coordinator.snapshots.ManifestFiles;
@@ -7,12 +8,16 @@ import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.ShardState;
 import io.refloat.coordinator.state.Snapshot;
 import io.refloat.coordinator.state.TableSpace;
+import io.refloat.procedure.View;
 import io.refloat.protocol.tenants.SpaceLimit;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
 
 /**
  * Measures, for each limit on space, the files that only its tables' snapshots still have. That
@@ -24,9 +29,17 @@ final class SnapshotSpace {
   /** It takes at most this part of one processor. */
   private static final int PAUSE_PER_WORK = 20;
 
-  private record Holders(String limit, List<Snapshot> snapshots, List<ShardState> shards) {}
+  /**
+   * Undo is free up to so many times the limit, so that a deletion makes room. The rest counts, or
+   * a tenant could fill the disks by deleting and writing again.
+   */
+  private static final int FREE_UNDO = 3;
+
+  private record Holders(
+      SpaceLimit limit, List<Snapshot> snapshots, List<Snapshot> undo, List<ShardState> shards) {}
 
   private final Term term;
+  private final Function<View<?>, Set<String>> ownersBackups;
   private Map<String, Long> bytes = Map.of();
   private boolean hasTried;
   private boolean isMeasuring;
@@ -34,7 +47,8 @@ final class SnapshotSpace {
   private long dueNanos;
   private long restedNanos;
 
-  SnapshotSpace(Term term) {
+  SnapshotSpace(Term term, Function<View<?>, Set<String>> ownersBackups) {
+    this.ownersBackups = ownersBackups;
     this.term = term;
     restedNanos = term.nanos();
   }
@@ -51,13 +65,13 @@ final class SnapshotSpace {
     isOutdated = true;
   }
 
-  void measureIfDue(ClusterState state) {
+  void measureIfDue(View<ClusterState> view) {
     long began = term.nanos();
     if (isMeasuring || began - (isOutdated ? restedNanos : dueNanos) < 0) {
       return;
     }
     isOutdated = false;
-    List<Holders> all = holdersIn(state);
+    List<Holders> all = holdersIn(view.state(), ownersBackups.apply(view));
     if (all.isEmpty()) {
       end(new CallResult.Replied<>(Map.of()), began);
     } else {
@@ -78,42 +92,64 @@ final class SnapshotSpace {
     hasTried = true;
   }
 
-  private static List<Holders> holdersIn(ClusterState state) {
+  private static List<Holders> holdersIn(ClusterState state, Set<String> ofOwnersBackups) {
     List<Snapshot> counted =
-        state.snapshots().all().stream().filter(SnapshotSpace::counts).toList();
+        state.snapshots().all().stream()
+            .filter(it -> isOperators(it) || ofOwnersBackups.contains(it.name()))
+            .toList();
     var all = new ArrayList<Holders>();
     for (SpaceLimit limit : state.rules().getSpacesList()) {
       var space = new TableSpace(state, limit);
       List<Snapshot> own = counted.stream().filter(it -> space.covers(it.table())).toList();
-      if (!own.isEmpty()) {
+      List<Snapshot> undo = undoThatMayCount(space);
+      if (!own.isEmpty() || !undo.isEmpty()) {
         List<ShardState> shards =
             space.tables().stream().flatMap(it -> it.shards().stream()).map(state::shard).toList();
-        all.add(new Holders(limit.getTable(), own, shards));
+        all.add(new Holders(limit, own, undo, shards));
       }
     }
     return all;
   }
 
-  /**
-   * Those for undo go by themselves, and a deletion must free space. Those with a colon in their
-   * names last only while a backup is copied.
-   */
-  private static boolean counts(Snapshot snapshot) {
+  /** Those with a colon in their names last only while a backup is copied. */
+  private static boolean isOperators(Snapshot snapshot) {
     return !snapshot.head().isForUndo() && !snapshot.name().contains(":");
+  }
+
+  /** None if even their listed sizes, in which a shared file counts for each, are free. */
+  private static List<Snapshot> undoThatMayCount(TableSpace space) {
+    List<Snapshot> undo =
+        space.state().snapshots().forUndo().stream()
+            .filter(it -> space.covers(it.table()))
+            .toList();
+    long listed = undo.stream().mapToLong(it -> it.totals().storedBytes()).sum();
+    return listed > freeUndoOf(space.limit()) ? undo : List.of();
+  }
+
+  private static long freeUndoOf(SpaceLimit limit) {
+    return LongMath.saturatedMultiply(limit.getBytes(), FREE_UNDO);
   }
 
   private Map<String, Long> measure(List<Holders> all) {
     var manifests = new ManifestFiles(term.storage());
     var measured = new HashMap<String, Long>();
     for (Holders holders : all) {
-      var sizes = new HashMap<String, Long>();
-      holders.snapshots.stream()
-          .flatMap(manifests::partsOf)
-          .flatMap(part -> part.contents().files().stream())
-          .forEach(file -> sizes.put(file.path(), file.bytes()));
-      holders.shards.forEach(it -> it.contents().files().forEach(f -> sizes.remove(f.path())));
-      measured.put(holders.limit, sizes.values().stream().mapToLong(Long::longValue).sum());
+      var seen = new HashSet<String>();
+      holders.shards.forEach(it -> it.contents().files().forEach(file -> seen.add(file.path())));
+      long kept = bytesOfFurtherFiles(holders.snapshots, seen, manifests);
+      long undo = bytesOfFurtherFiles(holders.undo, seen, manifests);
+      measured.put(holders.limit.getTable(), kept + Math.max(undo - freeUndoOf(holders.limit), 0));
     }
     return measured;
+  }
+
+  /** Of the files that are not among the {@code seen} paths, to which it adds them. */
+  private static long bytesOfFurtherFiles(
+      List<Snapshot> snapshots, Set<String> seen, ManifestFiles manifests) {
+    return snapshots.stream()
+        .flatMap(manifests::partsOf)
+        .flatMap(part -> part.contents().files().stream())
+        .mapToLong(file -> seen.add(file.path()) ? file.bytes() : 0)
+        .sum();
   }
 }

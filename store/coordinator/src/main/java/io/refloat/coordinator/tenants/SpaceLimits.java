@@ -10,6 +10,7 @@ import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.TableId;
 import io.refloat.coordinator.state.TableSpace;
 import io.refloat.procedure.Transaction;
+import io.refloat.procedure.View;
 import io.refloat.protocol.Limits;
 import io.refloat.protocol.tenants.SpaceLimit;
 import io.refloat.protocol.tenants.SpaceUse;
@@ -19,6 +20,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,10 +45,10 @@ public final class SpaceLimits {
 
   private long dueNanos;
 
-  public SpaceLimits(Term term, ReportedLoads loads) {
+  public SpaceLimits(Term term, ReportedLoads loads, Function<View<?>, Set<String>> ownersBackups) {
     this.term = term;
     this.loads = loads;
-    snapshots = new SnapshotSpace(term);
+    snapshots = new SnapshotSpace(term, ownersBackups);
     dueNanos = term.nanos();
     informedNanos =
         dueNanos + term.timeouts().heartbeat().toNanos() * Limits.BEATS_PER_LOAD_REPORT * 3 / 2;
@@ -72,7 +75,7 @@ public final class SpaceLimits {
     dueNanos = term.nanos() + EVERY_NANOS;
     ClusterState state = transaction.state();
     if (state.rules().getSpacesCount() > 0) {
-      snapshots.measureIfDue(state);
+      snapshots.measureIfDue(transaction);
     }
     List<SpaceUse> uses = uses(state);
     TenantRules.Builder next = state.rules().toBuilder();

@@ -7,10 +7,13 @@ import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.ServerState;
 import io.refloat.procedure.Transaction;
+import io.refloat.procedure.View;
 import io.refloat.protocol.tenants.GetRulesReply;
 import io.refloat.protocol.usage.UsageReceipt;
 import io.refloat.protocol.usage.UsageReport;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** What one term does to keep tenants' limits. */
 public final class Tenancy {
@@ -21,11 +24,15 @@ public final class Tenancy {
   private volatile int liveServers;
   private long countedNanos;
 
-  public Tenancy(Term term, RulesPublisher rules, ReportedLoads loads) {
+  public Tenancy(
+      Term term,
+      RulesPublisher rules,
+      ReportedLoads loads,
+      Function<View<?>, Set<String>> ownersBackups) {
     this.term = term;
     this.rules = rules;
     rates = new RateLimits(rules::durable, () -> liveServers, term::nanos);
-    spaces = new SpaceLimits(term, loads);
+    spaces = new SpaceLimits(term, loads, ownersBackups);
   }
 
   public void changed(ClusterChange change) {

@@ -35,6 +35,7 @@ import io.refloat.protocol.admin.Operation;
 import io.refloat.protocol.security.AccessRole;
 import io.refloat.protocol.security.CertificateHolder;
 import io.refloat.simulation.SimulatedNode;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,6 +45,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -160,6 +162,55 @@ class OwnerShareTest {
           cluster.sleep(Duration.ofSeconds(15));
           a.run(cloneTable("s", "a.3"));
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void soDoesOneOfItsOwnSlowBackupButNotOfAnAdmins(boolean isOwn, @TempDir Path place) {
+    PlainCluster.run(
+        cluster -> {
+          Admin a = owner(cluster, "a");
+          Admin root = root(cluster);
+          root.run(GrantChange.ownWithBackups("a", "a.*", place.toString()));
+          root.run(LimitChange.space("a.*", 7_000_000));
+          fill(cluster, a, "a.1", 5_000_000); // a file's first piece does not wait for the rate
+          var slow =
+              OperationRequest.createBackup("a.1", "b", place.toString()).withCopyRate(1 << 10);
+          long backup = (isOwn ? a : root).submit(slow);
+          cluster.sleep(Duration.ofSeconds(5));
+          a.run(dropTable("a.1").purging());
+
+          fill(cluster, a, "a.2", 2_500_000);
+
+          assertThat(isFullAfterAWhile(cluster)).isEqualTo(isOwn);
+          assertThat(Admin.hasEnded(root.operation(backup))).isFalse();
+        });
+  }
+
+  @Test
+  void itsUndoCountsOnlyPastThreeTimesItsLimit() {
+    PlainCluster.run(
+        cluster -> {
+          Admin a = owner(cluster, "a");
+          root(cluster).run(LimitChange.space("a.*", 300_000));
+          long last = 0;
+          for (int round = 0; round < 5; round++) {
+            fill(cluster, a, "a.1");
+            assertThat(isFullAfterAWhile(cluster)).isFalse();
+            last = a.run(dropTable("a.1")).getId();
+          }
+
+          fill(cluster, a, "a.1");
+
+          assertThat(isFullAfterAWhile(cluster)).as("at its limit").isTrue();
+          a.run(OperationRequest.deleteSnapshot(a.undoOf(last).orElseThrow().getName()));
+          assertThat(isFullAfterAWhile(cluster)).isFalse();
+        });
+  }
+
+  private static boolean isFullAfterAWhile(PlainCluster cluster) throws InterruptedException {
+    cluster.sleep(Duration.ofSeconds(15));
+    return cluster.client.admin().rules().getRules().getSpaces(0).getFullTablesCount() > 0;
   }
 
   @Test
@@ -315,7 +366,11 @@ class OwnerShareTest {
 
   /** With 200 kB, in a file. */
   private static void fill(PlainCluster cluster, Admin owner, String table) {
-    var value = new byte[200_000];
+    fill(cluster, owner, table, 200_000);
+  }
+
+  private static void fill(PlainCluster cluster, Admin owner, String table, int bytes) {
+    var value = new byte[bytes];
     new Random(1).nextBytes(value);
     owner.run(withSplits(table, List.of()));
     cluster
