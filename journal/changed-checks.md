@@ -862,3 +862,22 @@ Another tester read `f4cdef73` and `6acb0465`, and did not run them.
 | `AdminTest.parallelReadersGetALargeShardInEvenParts` | Now in `RegionLocatorTest`, with the same rows and bounds. It first asks for sizes, as a job does |
 | `testing/hbase-programs/run` | Its SyncTable from HBase [never read HBase](bugs/copy-compared-refloat-with-itself.md). It now demands a refusal |
 | C1, C4, C44, C48, K18, N22, CL20, CH1, PC20 | Passing tests demanded the harm. Their expected failures of `421a3865` are back |
+
+## With the queue of bulky writes, and the model of rewrites
+
+- `LargeRequestFairnessTest` (five tests, one the expected failure of N42) and `LargeRequestAdmissionTest.aConnectionThatIsAlwaysAnsweredMakesWayForOneThatIsAlwaysRefused` went with the class that they tested. `BulkyWriteQueueTest` has their promises: whoever has waited longest goes next, nobody waits for one who has left, and a caller that is always refused keeps nobody out.
+- The other tests of `LargeRequestAdmissionTest` send as a caller that does not wait in the queue. Their assertions are unchanged.
+- `DedupTableTest` (R3) and `MutualTlsTest` (N44) demanded the harm. They assert the promise again. R3 is an expected failure, and N44 is one for a node's key.
+- `ModelTest`: four loops over seeds are now one case for each seed. Seeds, steps and assertions are the same, and the sum of partial sweeps (over 20) is asserted by the last case. The guard of five minutes now applies to each seed, and no longer to a loop of up to 20.
+
+## With undo that never gives way
+
+These demanded that an undo be given up for room, or that a plain drop make room ([the fix](bugs/promised-undo-gave-way.md)).
+- **Replaced: 16 tests of `UndoAndRoomTest`** on when a shortage costs an undo or spares it (CO17's among them), and `UndoTest.whatIsKeptForUndoGivesWayBeforeAWriteIsRefused`. `anUndoOutlastsAShortageAndATakeover` and `writesAreRefusedRatherThanAnUndoGivenUp…` demand that none ever does.
+- **Reversed: `anUndoWhoseRestoreWaitsForRoomDoesNotShieldTheOthers`** (now `aRestoreWaitsForRoomAndTakesNoOtherUndo`) **and `BackupLimitsTest.aRestoreThatLeavesDisksShort…`** demand that the undo stays. The restore of the backup, which fits, now completes.
+- **`UndoAndRoomTest.itDoesSoIfRoomReturnsSoonOrItHasLittleToFlush`** leaves 100 kB free in place of none. With none, the small drop had completed only by its server's eviction, after 54 s. The test now forbids an eviction.
+- **`MakingRoomTest`:** `soDoesARangeDeleteOnExhaustedDisks` deletes the undo of its plain case. `oneWhoseFlushExceeds…` demands a rollback with or without an absence, all rows, and that a purge then makes room.
+- **`FullStorageTest`** makes room by a drop with `--purge`, which the refusal must name.
+- **`StuckOperationsTest.onFullDisksOneThatNeedsRoomGivesWayToTheDrop`** demands that the plain drop is rolled back and names `--purge`, and that a purging one completes.
+- **`FullDiskSpell`**, in the simulation and the chaos drill: within the same minute, a plain drop must complete *with its undo*, or be rolled back for want of room and a purging one complete.
+- **`SlowFileTest.aFileThatIsNeverFinishedIsDeletedAfterItsHour…`** pauses its writer in place of killing it, with the same bounds. A killed writer's copies [now go at once](bugs/failed-flushes-filled-the-disks.md), which `AbandonedFilesTest` demands.

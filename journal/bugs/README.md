@@ -13,6 +13,11 @@ These have the most to teach:
 
 | id | what happened | status |
 |---|---|---|
+| HB4 | [An append that was reported as refused was stored](refused-append-was-stored.md) | fixed in part |
+| FS6, FS8 | [A purge freed nothing on exhausted disks](purge-freed-nothing.md) | FS8 is open |
+| R3 | [One caller's stamps left other clients unable to write to any table](poisoned-stamps-stopped-other-clients.md) | fixed in part |
+| N9 | [Giving up a damaged file took values for its structure](salvage-took-values-for-structure.md) | fixed in part |
+| N44, K28 | [One certificate could not be revoked](one-certificate-cannot-be-revoked.md) | fixed in part |
 | GW10 (N22) | [A paused gateway applied a delete after its retry](paused-gateway-sent-a-stale-write.md) | fixed in part |
 | GW8, CL20 (N13) | [A waiting alteration and a resumed scan reached a namesake](gateway-reached-a-namesake.md) | fixed in part |
 | C1, C4, C5, C6 | [Without a majority of right clocks, timestamps are wrong](timestamps-without-right-clocks.md) | fixed in part |
@@ -52,7 +57,7 @@ These have the most to teach:
 | K27 | [A shard that really kills its servers can use them up](deadly-shard-uses-up-servers.md) | open |
 | K34 | [Two old disks look like a shorter log](two-old-disks-look-like-a-shorter-log.md). [A shard whose move was undone stayed offline](undone-move-left-its-shard-offline.md) | fixed in part |
 | K38 | [A cluster of two racks acknowledges from one](two-racks-acknowledge-from-one.md) | in the fault model |
-| N42, N43, N37 | [One machine could take a whole port from the others](one-machine-took-a-whole-port.md). [Two callers could keep all others out of a gateway](two-callers-filled-a-gateway.md) | fixed in part |
+| N43, N37 | [One machine could take a whole port from the others](one-machine-took-a-whole-port.md). [Two callers could keep all others out of a gateway](two-callers-filled-a-gateway.md) | fixed in part |
 | S13 | [With no coordinator, a server that nobody can confirm refuses tables with a limit on age](last-server-refuses-tables-with-an-age.md) | open |
 | N35 | [An heir is evicted because its shard is open on lost runs](heir-is-evicted-for-lost-runs.md) | open |
 | T1, K9 | [On two cores, a cold start of the whole cluster can take over 60 s](chaos-on-two-cores-has-no-slack.md) | open |
@@ -70,7 +75,6 @@ These have the most to teach:
 | ST10 | [A writer waited for the catalog though it had a spare that needed none](late-claim-stopped-the-writer.md) | fixed in part |
 | CN7 | [A write to a table that had been made again was told that it was dropped](write-to-a-new-table-not-found.md) | fixed in part |
 | PC24 | [Undo snapshots took the whole allowance for handed-over edits](undos-took-the-allowance-for-handovers.md) | fixed |
-| CO17, CO18, CO16, BP1 | [After a takeover on full disks, a drop made no room](takeover-kept-disks-full.md) | CO17 is open |
 | BK11 | [An outage counted twice in a table that came back](outage-counted-twice.md) | fixed in part |
 | BG1 | [Retries through a gateway starved a busy row's other writers](retries-starved-a-busy-row.md) | fixed in part |
 | FO1 | [Two cases of the failover table took over ten seconds](two-failovers-took-over-ten-seconds.md) | open |
@@ -87,14 +91,11 @@ These have the most to teach:
 | id | what happened | status |
 |---|---|---|
 | N23 | [Through a gateway, a retry is a new write](gateway-retry-is-a-new-write.md) | fixed in part, and the rest stated |
-| R3 | [One caller's stamps left other clients unable to write to any table](poisoned-stamps-stopped-other-clients.md) | fixed in part, and the rest stated |
 | PC2, PC5, PC6 | [One coordinator's clock deleted snapshots and forgot tokens](one-clock-deleted-snapshots-and-tokens.md) | fixed in part, and the rest stated |
 | CN11, BC2, CN18, CN19, CN23 | [A drop through a gateway was begun after its call had ended](stale-submission-was-carried-out.md) | fixed in part, and the rest stated |
 | N20 | [An import does not notice lines that another program has dropped](dropped-lines-go-unnoticed.md) | fixed in part, and the rest stated |
 | CN14, BC1, CN21 | [A clone dropped writes whose tokens only its source had seen](clone-took-its-sources-tokens.md) | fixed in part, and the rest stated |
 | N5 | [HDFS can still cut a log whose lease is made to end](hdfs-cuts-a-log-whose-lease-ends.md) | fixed in part, and the rest stated |
-| N9 | [Giving up a damaged file took values for its structure](salvage-took-values-for-structure.md) | fixed in part, and the rest stated |
-| N44, K28 | [One certificate could not be revoked](one-certificate-cannot-be-revoked.md) | stated |
 | G12 | [Through a gateway, a put that is sent again can replace a later append or increment](retried-put-replaces-a-later-append.md) | stated |
 | N24 | [Cells do not age while the whole cluster is off](cells-do-not-age-while-the-cluster-is-off.md) | stated |
 
@@ -102,6 +103,29 @@ These have the most to teach:
 
 | id | what happened | status |
 |---|---|---|
+| CE1, CE2 | [A compaction counted a deleted version, and dropped the live one](compactions-counted-deleted-versions.md) | fixed |
+| CE3 | [Deletes by time made a row unreadable](ranges-of-deletes-made-a-row-unreadable.md) | fixed |
+| CE5, CE6 | [Requests in microseconds deleted reversed timestamps, or were refused for them](requests-in-microseconds-met-reversed-timestamps.md) | fixed |
+| TM1 | [A slow writer's cells expired early once they were restored in another cluster](restored-lag-was-judged-by-another-clusters-shift.md) | fixed for restores at version 13 |
+| HB2 (DS10), HB3, HB9, HB10 | [HBase's admin checked in the client, and then acted](hbase-admin-checked-and-then-acted.md) | fixed |
+| HB1, AM4 | [A mutator hid a put, and revived deleted rows](mutator-gathered-and-cut-at-the-wrong-places.md) | fixed |
+| DS8 | [A mutator's write overtook one whose outcome was unknown](mutator-overtook-a-write-in-doubt.md) | fixed |
+| HB12 | [A filter's own cells reached the program](filters-own-cells-reached-the-program.md) | fixed |
+| KN1 | [A scan of HBase's API returned a torn row](streamed-row-was-torn.md) | fixed |
+| NL3 | [HBase's admin took what grants hide for missing](hidden-was-taken-for-missing.md) | fixed |
+| TW1, FS3 | [The coordinators' logs and snapshot came to share three disks](state-came-to-share-three-disks.md) | fixed |
+| DS9 | [Replay hid its own errors](replay-hid-its-own-errors.md) | fixed |
+| TL4 | [A takeover passed over the twin's last records](takeover-passed-over-the-twin.md) | fixed |
+| TW4 | [A takeover waited for a silent log once in each term](takeover-waited-in-each-term.md) | fixed |
+| FS2, N12 | [A promised undo was given up for room](promised-undo-gave-way.md) | fixed |
+| FS1, FS7 | [Files that were never committed filled the disks](failed-flushes-filled-the-disks.md) | fixed |
+| OR1, OR6 | [An old gateway's drop committed after its death](old-gateway-forgot-the-version.md) | fixed |
+| AM6 | [A rule that archives old objects froze the newest backup](archived-files-froze-the-newest-backup.md) | fixed, if the nodes may read the bucket's rules |
+| NL5 | [Slow backups and undo held data past a limit on space](backups-and-undo-hid-from-a-limit.md) | fixed |
+| GT1, GT5 | [A reader ended servers by asking for cuts, and saw deleted keys](cuts-ended-servers.md) | fixed |
+| LM4, CI6, DS6, N42 | [A large write was refused until it timed out](large-writes-had-no-queue.md) | fixed |
+| NL4 | [One caller on several machines kept all others out of a gateway](one-name-filled-a-gateway.md) | fixed |
+| CO17, CO18, CO16, BP1 | [After a takeover on full disks, a drop made no room](takeover-kept-disks-full.md) | fixed |
 | NL1 | [An owner's snapshots passed its limit on space without bound](snapshots-passed-a-limit-on-space.md) | fixed |
 | NL2 | [Through a gateway, one caller's overload was refused to the others](one-callers-ration-hit-the-others.md) | fixed |
 | NO1, NO2 | [A schedule of chosen tables deleted, or did not restore, a needed backup](schedule-deleted-what-was-needed.md#two-more-ways-with---table-no1-no2) | fixed |
@@ -142,7 +166,7 @@ These have the most to teach:
 | TC2 | [Snapshots did not count their tables' attributes](snapshots-did-not-count-attributes.md) | fixed |
 | TC1 | [Returned values pushed other clients' outcomes out of a shard's memory](returned-values-pushed-out-retries.md) | fixed |
 | HP1 | [A gateway kept the pages that it had refused, and ran out of memory](refused-page-stayed-in-the-gateway.md) | fixed |
-|  | [A few costly filters kept a gateway from running any other call](costly-filters-starved-the-gateway.md) | fixed |
+| GT4, CI1 | [A few costly filters kept a gateway from running any other call](costly-filters-starved-the-gateway.md) | fixed |
 | GR2, TN1 | [A long batch overloaded its own client](long-batch-overloaded-its-client.md) | fixed |
 | BH4 | [Some of HBase's lists of filters get other answers than in HBase](hbase-filter-lists-differ.md) | gone: the gateway refuses that adapter |
 | CN30 | [`bigtable-hbase` drops an empty bound of a range of columns](hbase-client-drops-one-empty-bound.md) | gone: the gateway refuses that adapter |

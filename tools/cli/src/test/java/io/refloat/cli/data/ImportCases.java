@@ -52,8 +52,10 @@ interface ImportCases extends StoreCases {
     fail("put recent a m:q v --at " + now.toEpochMilli(), "1970");
     assertThat(succeed("scan recent --tsv").out()).isEmpty();
 
-    String lines = "a\tm:q\tv\t@%dms\nb\tm:q\tv\t@%s\nc\tm:q\tv\t@2020-01-01T00:00:00Z\n";
-    Invocation imported = importInto("recent", lines.formatted(now.toEpochMilli(), now));
+    String lines =
+        "a\tm:q\tv\t@%dms\nb\tm:q\tv\t@%s\nc\tm:q\tv\t@2020-01-01T00:00:00Z\n"
+            .formatted(now.toEpochMilli(), now);
+    Invocation imported = importInto("recent", lines);
 
     assertThat(imported.exitCode()).isZero();
     assertThat(imported.err()).contains("1 cell(s) are already past");

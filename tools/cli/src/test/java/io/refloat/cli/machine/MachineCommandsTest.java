@@ -289,17 +289,16 @@ class MachineCommandsTest {
     assertThat(refloat("machine up --servers 2" + dirOf(STORE)).err()).contains("give --host");
   }
 
-  private ProcessHandle killFirstNode() throws IOException {
+  private void killFirstNode() throws IOException {
     ProcessHandle victim = ProcessHandle.of(status(STORE).get(0).get("pid").asLong()).orElseThrow();
     victim.destroyForcibly();
     victim.onExit().join();
     assertThat(status(STORE).get(0).get("pid").isNull()).isTrue();
-    return victim;
   }
 
   private void assertThatUpMendsOnlyWhatIsDead() throws IOException {
     JsonNode before = status(STORE);
-    ProcessHandle victim = killFirstNode();
+    killFirstNode();
 
     JsonNode after = succeed("machine up --json" + dirOf(STORE)).json();
 
