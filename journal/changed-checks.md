@@ -863,6 +863,8 @@ Another tester read `f4cdef73` and `6acb0465`, and did not run them.
 | `testing/hbase-programs/run` | Its SyncTable from HBase [never read HBase](bugs/copy-compared-refloat-with-itself.md). It now demands a refusal |
 | C1, C4, C44, C48, K18, N22, CL20, CH1, PC20 | Passing tests demanded the harm. Their expected failures of `421a3865` are back |
 
+A tester who wrote none of these read them, and found them as strict or stricter, with these remarks. K18 and N22 had lost three bounds, two of C44's three cases were missing, and the check of the refused jobs took any failure for the refusal. Those are mended. `ShimTest` no longer shows that the shim catches gRPC's transport, and nothing upgrades from 0.0.10 under load any more.
+
 ## With the queue of bulky writes, and the model of rewrites
 
 - `LargeRequestFairnessTest` (five tests, one the expected failure of N42) and `LargeRequestAdmissionTest.aConnectionThatIsAlwaysAnsweredMakesWayForOneThatIsAlwaysRefused` went with the class that they tested. `BulkyWriteQueueTest` has their promises: whoever has waited longest goes next, nobody waits for one who has left, and a caller that is always refused keeps nobody out.

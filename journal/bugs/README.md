@@ -130,8 +130,8 @@ These have the most to teach:
 | NL2 | [Through a gateway, one caller's overload was refused to the others](one-callers-ration-hit-the-others.md) | fixed |
 | NO1, NO2 | [A schedule of chosen tables deleted, or did not restore, a needed backup](schedule-deleted-what-was-needed.md#two-more-ways-with---table-no1-no2) | fixed |
 | NC1, NC2 | [Drained servers got orphans while a slow one stayed empty](drained-servers-came-before-a-slow-one.md) | fixed |
-| PB2, HB11, AM5 | [A job skipped shards that changed while it was planned](spark-skipped-changing-shards.md) | fixed |
-| PB1, AM2 | [A copy from HBase was compared with itself](copy-compared-refloat-with-itself.md) | fixed |
+| PB2, HB11, AM5, VH2 | [A job skipped shards that changed while it was planned](spark-skipped-changing-shards.md) | fixed |
+| PB1, AM2, VH4 | [A copy from HBase was compared with itself](copy-compared-refloat-with-itself.md) | fixed |
 | PB5 | [Imported cells had expired on arrival](imported-cells-expired-at-once.md) | fixed |
 | CI4, CI7, CI8 | [Chaos left its history unchecked, and tests assumed too much](checks-failed-for-their-own-reasons.md) | fixed |
 |  | [Slow servers were refilled between their spells](slow-servers-were-refilled-between-spells.md) | fixed |

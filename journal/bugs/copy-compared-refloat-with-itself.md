@@ -17,6 +17,8 @@ HBase names a second cluster by changing ZooKeeper's address in a copy of the se
 
 The example puts HBase's own classes in place of ours. `OtherClusters` refuses a connection whose settings name a ZooKeeper for a job's source or target, unless they also say how to reach that target. The input format connects first, so the job fails as it is submitted.
 
+An independent test of that fix found that it had missed VerifyReplication, which reported every row as good against a peer that did not exist (VH4). We then searched HBase's jobs for every use of `createClusterConf`, and found no further one. A program that calls it itself still reaches Refloat.
+
 Handing such a connection to HBase's class was not taken. HBase constructs ours by name, so every method would have to forward. And the source's and the target's settings differ only in an address that the manual lets be the same.
 
 ## Cost

@@ -19,10 +19,12 @@ The locator kept its map for ever, and could not tell a planner from any other c
 
 PB2 wants an old map and HB11 a new one, so the locator has to know when a job is being planned. A planner is whoever asks for the sizes of a listing. `RegionListing` is handed from the locator to the admin through the thread, since HBase passes nothing else between them.
 
-- A measured listing answers the look-ups until the program lists again, reloads or clears. The ranges are still fresh: each begins in some measured region.
+- A measured listing answers the look-ups of the planned ranges' first rows. The ranges are still fresh: each begins in some measured region.
 - A listing waits up to 70 s for offline shards. If one is still offline, the plan fails.
 - Only a planner gets cuts within shards.
 - Any other kept location is checked against the map that the client follows, by shard and epoch. That is HBase's rule: a location is corrected by the connection's own requests.
+
+**Our first form brought HB11 back (VH2).** It let a measured listing answer every look-up, and give cuts, for as long as the program kept it. An independent test of the fix showed a monitor whose locator never learned again. A listing now serves one plan.
 
 ## Not taken
 

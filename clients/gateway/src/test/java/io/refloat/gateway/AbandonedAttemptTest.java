@@ -304,6 +304,22 @@ class AbandonedAttemptTest {
         });
   }
 
+  @Test
+  void butItLandsAtMostOnce() {
+    run(
+        (simulation, store, gateway) -> {
+          HeldStream<?> abandoned = begin(gateway, DELETE);
+
+          retryElsewhereAndWrite(store);
+          abandoned.arrive();
+          simulation.driver().sleep(ofSeconds(1));
+          abandoned.hangUp();
+          simulation.driver().sleep(ofSeconds(60));
+
+          assertThat(store.applied).startsWith("delete", "newer").hasSizeLessThan(4);
+        });
+  }
+
   private static void retryElsewhereAndWrite(SimulatedGateways store) throws Exception {
     CallDispatcher other = store.add("second", MEMORY_BYTES);
     for (Mutation mutation : List.of(DELETE, set("newer"))) {

@@ -66,6 +66,24 @@ class HeldUpAttemptTest {
     assertTheFirstAttemptIsRefusedAtItsDeadline(15, true);
   }
 
+  @Test
+  void butItIsAppliedAtMostOnceAndWithinItsTimeout() {
+    Simulation.run(
+        1,
+        simulation -> {
+          var caller = new Caller(simulation);
+          caller.secondsAhead = 15;
+          caller.behindProxy = true;
+          Metadata attempt = caller.beginAttempt();
+          simulation.driver().sleep(ofSeconds(20));
+
+          caller.deliver("held up", attempt);
+
+          assertThat(caller.store.applied).hasSizeLessThan(2);
+          assertThat(caller.store.timeoutsMillis).allMatch(millis -> millis <= 20_000);
+        });
+  }
+
   /** Nothing says that a proxy is there, and it answers the ping itself. */
   @Test
   void norIsOneFromARightClockBeforeAProxyThatAddsNoHeader() {

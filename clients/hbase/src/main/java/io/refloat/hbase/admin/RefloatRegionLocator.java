@@ -65,7 +65,7 @@ public final class RefloatRegionLocator implements RegionLocator {
     RegionListing listing = kept;
     if (listing != null && !reloads && !listing.isCleared()) {
       HRegionLocation known = listing.regionOf(key);
-      if (listing.isMeasured()) {
+      if (listing.beginsPlannedRange(key)) {
         return requireOnline(known); // any other region would have no size
       }
       if (known.getServerName() != null && !isOutdated(known, key)) {
@@ -96,15 +96,19 @@ public final class RefloatRegionLocator implements RegionLocator {
   public Pair<byte[][], byte[][]> getStartEndKeys() throws IOException {
     RegionListing listing = kept;
     List<HRegionLocation> regions = new Regions(cluster).of(table);
-    var bounds = new ArrayList<byte[]>();
-    if (listing != null && listing.isMeasured()) {
-      bounds.addAll(new EvenRanges(cluster, table).startsIn(regions));
+    RegionListing measured = listing != null && listing.awaitsPlan() ? listing : null;
+    var bounds =
+        new ArrayList<>(
+            measured != null && measured.isRecent()
+                ? new EvenRanges(cluster, table).startsIn(regions)
+                : regions.stream()
+                    .map(HRegionLocation::getRegion)
+                    .map(RegionInfo::getStartKey)
+                    .toList());
+    if (measured != null) {
+      measured.plan(bounds);
     } else {
       kept = new RegionListing(cluster.link(), table, regions);
-      regions.stream()
-          .map(HRegionLocation::getRegion)
-          .map(RegionInfo::getStartKey)
-          .forEach(bounds::add);
     }
     byte[][] starts = bounds.toArray(byte[][]::new);
     bounds.add(HConstants.EMPTY_END_ROW);

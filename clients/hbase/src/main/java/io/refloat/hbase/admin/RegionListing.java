@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import org.apache.hadoop.hbase.HRegionLocation;
 import org.apache.hadoop.hbase.ServerName;
 import org.apache.hadoop.hbase.TableName;
@@ -39,6 +40,7 @@ final class RegionListing {
       new TreeMap<>(Bytes.BYTES_COMPARATOR);
   private final Deadline offerEnds = Deadline.after(Environment.system(), OFFERED_FOR);
   private final Set<ServerName> measured = ConcurrentHashMap.newKeySet();
+  private final Set<byte[]> planned = new ConcurrentSkipListSet<>(Bytes.BYTES_COMPARATOR);
 
   RegionListing(ClusterLink link, TableName table, List<HRegionLocation> regions) {
     this.link = link;
@@ -52,16 +54,28 @@ final class RegionListing {
     return Optional.ofNullable(LAST.get())
         .map(WeakReference::get)
         .filter(it -> it.link.equals(link) && it.table.equals(table))
-        .filter(it -> !it.offerEnds.hasPassed() && it.measured.add(server));
+        .filter(it -> it.isRecent() && it.measured.add(server));
   }
 
   void offerForMeasuring() {
     LAST.set(new WeakReference<>(this));
   }
 
-  /** Whether a job is being planned by it. */
-  boolean isMeasured() {
-    return !measured.isEmpty();
+  /** Whether a job's ranges are still to be drawn from it. */
+  boolean awaitsPlan() {
+    return !measured.isEmpty() && planned.isEmpty();
+  }
+
+  boolean isRecent() {
+    return !offerEnds.hasPassed();
+  }
+
+  void plan(List<byte[]> starts) {
+    planned.addAll(starts);
+  }
+
+  boolean beginsPlannedRange(byte[] row) {
+    return planned.contains(row);
   }
 
   boolean isCleared() {

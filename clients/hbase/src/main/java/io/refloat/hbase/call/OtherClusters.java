@@ -1,6 +1,6 @@
 package io.refloat.hbase.call;
 
-import java.util.List;
+import java.util.Map;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hbase.DoNotRetryIOException;
 
@@ -10,31 +10,42 @@ import org.apache.hadoop.hbase.DoNotRetryIOException;
  */
 final class OtherClusters {
   private static final String OUTPUT = "hbase.mapred.output.";
-  private static final String OWN_CLASS = OUTPUT + "hbase.client.connection.impl";
-  private static final List<String> TARGETS =
-      List.of(OUTPUT + "quorum", "sync.table.target.zk.cluster");
-  private static final String SOURCE = "sync.table.source.zk.cluster";
+  private static final String CLASS = "hbase.client.connection.impl";
+  private static final String SYNC_SOURCE = "sync.table.source.zk.cluster";
+
+  /** The setting that names a ZooKeeper, and the prefix of the settings for that cluster alone. */
+  private static final Map<String, String> PEERS =
+      Map.of(
+          OUTPUT + "quorum",
+          OUTPUT,
+          "sync.table.target.zk.cluster",
+          OUTPUT,
+          "verifyrep.peerQuorumAddress",
+          "verifyrep.peer.");
 
   private OtherClusters() {}
 
   static void refuseAnyIn(Configuration settings) throws DoNotRetryIOException {
-    if (isSet(settings, SOURCE)) {
+    if (isSet(settings, SYNC_SOURCE)) {
       throw new DoNotRetryIOException(
           "SyncTable cannot read its source from another cluster (--sourcezkcluster), since it"
               + " would reach Refloat for both tables. Compare them with examples/FromHBase.java");
     }
-    boolean isTargetChosen =
-        isSet(settings, OUTPUT + ClusterLink.CLUSTER)
-            || !settings.getTrimmed(OWN_CLASS, "io.refloat.").startsWith("io.refloat.");
-    for (String target : TARGETS) {
-      if (isSet(settings, target) && !isTargetChosen) {
+    for (Map.Entry<String, String> peer : PEERS.entrySet()) {
+      String prefix = peer.getValue();
+      if (isSet(settings, peer.getKey()) && !saysHowToReach(settings, prefix)) {
         throw new DoNotRetryIOException(
-            ("%s names a ZooKeeper, but the job would write to the Refloat that it reads. For an"
-                    + " HBase, set %s to org.apache.hadoop.hbase.client.ConnectionImplementation."
+            ("%s names a ZooKeeper, but the job would reach Refloat for both tables. For an HBase,"
+                    + " set %s to org.apache.hadoop.hbase.client.ConnectionImplementation."
                     + " For another Refloat, set %s")
-                .formatted(target, OWN_CLASS, OUTPUT + ClusterLink.CLUSTER));
+                .formatted(peer.getKey(), prefix + CLASS, prefix + ClusterLink.CLUSTER));
       }
     }
+  }
+
+  private static boolean saysHowToReach(Configuration settings, String prefix) {
+    return isSet(settings, prefix + ClusterLink.CLUSTER)
+        || !settings.getTrimmed(prefix + CLASS, "io.refloat.").startsWith("io.refloat.");
   }
 
   private static boolean isSet(Configuration settings, String name) {

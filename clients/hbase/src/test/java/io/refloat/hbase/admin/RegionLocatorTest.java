@@ -57,6 +57,16 @@ class RegionLocatorTest {
   }
 
   @Test
+  void alsoIfItsProgramHasAskedForSizes() throws IOException {
+    measure(locator.getAllRegionLocations());
+    operator.split(name, key(5));
+
+    program.getTable(name).get(new Get(key(7)));
+
+    assertThat(locator.getRegionLocation(key(7)).getRegion().getStartKey()).isEqualTo(key(5));
+  }
+
+  @Test
   void andForgetsWhenTheConnectionIsToldTo() throws IOException {
     locator.getRegionLocation(key(7));
     operator.split(name, key(5));
@@ -115,6 +125,7 @@ class RegionLocatorTest {
       assertThat(Integer.parseInt(Bytes.toString(starts[part])))
           .isBetween(part * 1_000 - 200, part * 1_000 + 200);
     }
+    assertThat(locator.getStartKeys().length).as("once the job is planned").isEqualTo(1);
     RegionLocator withUsualSplits = cluster.connection.getRegionLocator(name);
     operator.getRegionMetrics(withUsualSplits.getAllRegionLocations().get(0).getServerName(), name);
     assertThat(withUsualSplits.getStartKeys().length).isEqualTo(1);

@@ -9,6 +9,7 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hbase.DoNotRetryIOException;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A connection sends nothing before its first request, so no cluster runs here. */
 class OtherClustersTest {
@@ -21,17 +22,19 @@ class OtherClustersTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "hbase.mapred.output.quorum,   would write to the Refloat that it reads",
-    "sync.table.target.zk.cluster, would write to the Refloat that it reads",
-    "sync.table.source.zk.cluster, would reach Refloat for both tables"
-  })
-  void aJobThatNamesAnotherClusterOnlyByItsZooKeeperIsRefused(String setting, String reason) {
+  @ValueSource(
+      strings = {
+        "hbase.mapred.output.quorum",
+        "sync.table.target.zk.cluster",
+        "sync.table.source.zk.cluster",
+        "verifyrep.peerQuorumAddress"
+      })
+  void aJobThatNamesAnotherClusterOnlyByItsZooKeeperIsRefused(String setting) {
     settings.set(setting, PEER);
 
     assertThatThrownBy(() -> new RefloatConnection(settings))
         .isInstanceOf(DoNotRetryIOException.class)
-        .hasMessageContaining(reason);
+        .hasMessageContaining("would reach Refloat for both tables");
   }
 
   @ParameterizedTest

@@ -104,6 +104,29 @@ class HeldUpWriteTest {
   }
 
   @Test
+  void behindAProxyItDoesNotLandOnceItHasEnded() {
+    PlainCluster.run(
+        cluster -> {
+          Table table = cluster.create("t", 1);
+          Environment clock = cluster.simulation.driver();
+          SimulatedNode gateway = cluster.simulation.node("gateway");
+          Table behindProxy = warmTableOf(gateway);
+          cluster.simulation.links().cut("gateway", cluster.ownerOf("t").getName());
+          var first = new Asked(gateway::nanos, OptionalLong.empty()).delete(behindProxy);
+          cluster.sleep(ofSeconds(1));
+
+          new Asked(clock::nanos, OptionalLong.of(clock.nanos())).delete(table).get();
+          table.write(RowChange.of("r").put("f", "q", "newer"));
+          cluster.simulation.links().heal();
+          cluster.await("the first attempt has ended", first::isDone);
+
+          table.write(RowChange.of("r").put("f", "q", "newest"));
+          cluster.sleep(ofSeconds(80));
+          assertThat(table.get("r")).as("the row that was written after its end").isPresent();
+        });
+  }
+
+  @Test
   void othersRetriesDoNotStarveAWriterOfTheirRow() {
     writeAmidRetries(ofMillis(1));
   }

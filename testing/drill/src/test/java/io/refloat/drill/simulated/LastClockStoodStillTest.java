@@ -8,10 +8,12 @@ import io.refloat.client.OperationRequest;
 import io.refloat.client.RowChange;
 import io.refloat.client.Table;
 import io.refloat.drill.simulated.Machines.Machine;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -20,6 +22,22 @@ class LastClockStoodStillTest {
   @ParameterizedTest
   @EnumSource(names = {"ON_THE_SAME_MACHINES", "WITHOUT_CLOCKS"})
   void timestampsAreBehindByNoMoreThanThatAndForAMinuteAtMost(Machines.Storage storage) {
+    afterTheColdStart(storage, 35_000_000L);
+  }
+
+  @Test
+  @KnownBug(id = "C44", failsWith = "the picked timestamp")
+  void timestampsAreRightAtOnce() {
+    afterTheColdStart(Machines.Storage.ON_THE_SAME_MACHINES, 5_000_000L);
+  }
+
+  @Test
+  @KnownBug(id = "C44", failsWith = "the picked timestamp")
+  void soTheyAreIfStorageShowsNoClocks() {
+    afterTheColdStart(Machines.Storage.WITHOUT_CLOCKS, 5_000_000L);
+  }
+
+  private static void afterTheColdStart(Machines.Storage storage, long mostMicrosBehind) {
     Simulation.run(
         1,
         simulation -> {
@@ -41,7 +59,9 @@ class LastClockStoodStillTest {
           driver.sleep(Duration.ofSeconds(15));
 
           Table table = machines.clientOn(simulation.node("new-client")).table("t");
-          assertThat(stampOfAPut(table) - driver.wallMicros()).isBetween(-35_000_000L, 0L);
+          assertThat(stampOfAPut(table) - driver.wallMicros())
+              .as("the picked timestamp")
+              .isBetween(-mostMicrosBehind, 0L);
           driver.sleep(Duration.ofSeconds(50));
           assertThat(stampOfAPut(table)).isCloseTo(driver.wallMicros(), within(5_000_000L));
         });
