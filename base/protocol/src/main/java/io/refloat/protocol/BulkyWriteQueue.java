@@ -10,13 +10,18 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.WeakHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The order in which a port takes bulky writes, of which it has room for only a few at a time. A
  * caller announces its bytes, and sends them when its turn comes.
  *
  * <p>The connection whose last turn is longest ago goes next. So one that stops waiting keeps its
- * place for when it asks again, and nobody waits for it meanwhile. Thread-safe.
+ * place for when it asks again, and nobody waits for it meanwhile.
+ *
+ * <p>The room is the handler's, which would stand idle behind a slow link. So a slow upload gives
+ * it up until the request is whole. Its bytes lie in the network's buffers meanwhile, and only
+ * other slow connections wait for those. Thread-safe.
  */
 final class BulkyWriteQueue {
   /** A turn costs its caller nothing, so one that falls behind stops keeping others out. */
@@ -24,6 +29,9 @@ final class BulkyWriteQueue {
 
   /** By the last its request must be whole. After that it is its handler's alone to count. */
   static final int CHECKS = 20;
+
+  /** An upload is slow while it is behind the pace that would end it by this check. */
+  private static final int QUICK_CHECKS = 4;
 
   /** The call that waits. Neither of its commands is given under the queue's lock. */
   interface Waiter {
@@ -37,8 +45,8 @@ final class BulkyWriteQueue {
 
   private enum Stage {
     WAITING,
-    /** It has been told to go ahead, and takes room. */
-    COUNTED,
+    /** It has been told to go ahead, and is watched. */
+    GRANTED,
     OVER
   }
 
@@ -49,12 +57,16 @@ final class BulkyWriteQueue {
     /** Its last request found no room further in, where a request can be many times as large. */
     boolean goesAlone;
 
+    /** Its last upload was. */
+    boolean isSlow;
+
     Place(long number) {
       this.number = number;
     }
   }
 
   private final long roomBytes;
+  private final long bufferBytes;
   private final Environment environment;
 
   // Guarded by this, as are the places and the turns.
@@ -62,9 +74,12 @@ final class BulkyWriteQueue {
   private final NavigableMap<Long, Place> waitingPlaces = new TreeMap<>();
   private long lastNumber;
   private long countedBytes;
+  private long grantedBytes;
 
-  BulkyWriteQueue(long roomBytes, Environment environment) {
+  /** A slow connection also waits while the turns under way have announced {@code bufferBytes}. */
+  BulkyWriteQueue(long roomBytes, long bufferBytes, Environment environment) {
     this.roomBytes = roomBytes;
+    this.bufferBytes = bufferBytes;
     this.environment = environment;
   }
 
@@ -80,8 +95,7 @@ final class BulkyWriteQueue {
     List<Turn> granted = new ArrayList<>();
     synchronized (this) {
       change.run();
-      while (!waitingPlaces.isEmpty()) {
-        Turn next = waitingPlaces.firstEntry().getValue().waiting.iterator().next();
+      for (Turn next = nextInLine(); next != null; next = nextInLine()) {
         if (countedBytes > 0 && countedBytes + next.bytesToCount() > roomBytes) {
           break;
         }
@@ -90,6 +104,15 @@ final class BulkyWriteQueue {
       }
     }
     granted.forEach(turn -> turn.waiter.goAhead());
+  }
+
+  private @Nullable Turn nextInLine() {
+    for (Place place : waitingPlaces.values()) {
+      if (!place.isSlow || grantedBytes < bufferBytes) {
+        return place.waiting.iterator().next();
+      }
+    }
+    return null;
   }
 
   private void renumber(Place place, long number) {
@@ -106,7 +129,9 @@ final class BulkyWriteQueue {
     private final Waiter waiter;
     private Stage stage = Stage.WAITING;
     private Environment.Alarm alarm = () -> {};
+    private long wanted;
     private long counted;
+    private boolean wasSlow;
     private int holders = 1;
 
     /** The number that its place returns to if it finds no room further in. Otherwise 0. */
@@ -147,6 +172,9 @@ final class BulkyWriteQueue {
               renumber(place, Math.min(place.number, secondChance));
               place.goesAlone = true;
             }
+            if (stage == Stage.GRANTED) {
+              place.isSlow = wasSlow;
+            }
             if (--holders == 0) {
               leave();
             }
@@ -159,9 +187,10 @@ final class BulkyWriteQueue {
 
     private void grant() {
       leave();
-      stage = Stage.COUNTED;
-      counted = bytesToCount();
-      countedBytes += counted;
+      stage = Stage.GRANTED;
+      grantedBytes += bytes;
+      wanted = bytesToCount();
+      count(wanted);
       secondChance = place.goesAlone ? 0 : place.number;
       place.goesAlone = false;
       renumber(place, ++lastNumber);
@@ -173,15 +202,25 @@ final class BulkyWriteQueue {
     }
 
     private void check(int check) {
-      boolean keepsPace = waiter.arrivedBytes() >= (long) bytes * check / CHECKS;
+      long arrived = waiter.arrivedBytes();
+      boolean keepsPace = arrived >= (long) bytes * check / CHECKS;
+      boolean isSlow = arrived < (long) bytes * Math.min(check, QUICK_CHECKS) / QUICK_CHECKS;
       change(
           () -> {
-            if (stage == Stage.COUNTED && keepsPace && check < CHECKS) {
+            wasSlow |= isSlow;
+            place.isSlow |= isSlow;
+            if (stage == Stage.GRANTED && keepsPace && check < CHECKS) {
+              count(isSlow ? 0 : wanted);
               checkLater(check + 1);
             } else {
               leave();
             }
           });
+    }
+
+    private void count(long room) {
+      countedBytes += room - counted;
+      counted = room;
     }
 
     private void stopWaiting() {
@@ -199,8 +238,10 @@ final class BulkyWriteQueue {
       if (place.waiting.remove(this) && place.waiting.isEmpty()) {
         waitingPlaces.remove(place.number);
       }
-      countedBytes -= counted;
-      counted = 0;
+      if (stage == Stage.GRANTED) {
+        grantedBytes -= bytes;
+      }
+      count(0);
       stage = Stage.OVER;
     }
   }

@@ -163,10 +163,9 @@ record GrpcPort(
         ServerCalls.asyncUnaryCall((request, caller) -> answer(metered, request, caller));
     var admitted = new LargeRequestAdmission<>(handler, route.arrivingBytes());
     if (route.method().equals(DataGrpc.getWriteMethod())) {
-      long roomBytes = LargeRequestAdmission.roomWithin(route.arrivingBytes());
       service.addMethod(
           QueuedWrites.forPort(screen.guard(route.method())),
-          new QueuedWrites<>(handler, admitted, roomBytes));
+          new QueuedWrites<>(handler, admitted, route.arrivingBytes()));
     } else {
       service.addMethod(screen.guard(route.method()), admitted);
     }

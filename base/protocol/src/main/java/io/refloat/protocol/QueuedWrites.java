@@ -38,10 +38,14 @@ final class QueuedWrites<Q, R> implements ServerCallHandler<Q, R> {
   private final BulkyWriteQueue queue;
 
   /** {@code ofOthers} gets the calls that do not wait. */
-  QueuedWrites(ServerCallHandler<Q, R> handler, ServerCallHandler<Q, R> ofOthers, long roomBytes) {
+  QueuedWrites(
+      ServerCallHandler<Q, R> handler, ServerCallHandler<Q, R> ofOthers, long intakeBytes) {
     this.handler = handler;
     this.ofOthers = ofOthers;
-    queue = new BulkyWriteQueue(roomBytes, Environment.system());
+    long roomBytes = LargeRequestAdmission.roomWithin(intakeBytes);
+    // The last upload that is let in may be of the largest size, and must not meet the guard.
+    long bufferBytes = StreamGuard.roomForClients(roomBytes) - Limits.MAX_REQUEST_BYTES;
+    queue = new BulkyWriteQueue(roomBytes, bufferBytes, Environment.system());
   }
 
   /** Batches of small changes are held back by their credit, and are spared the round trip. */

@@ -103,6 +103,10 @@ final class StreamGuard extends ServerStreamTracer {
             .filter(bytes -> bytes < Long.MAX_VALUE)
             .max()
             .orElse(0);
+    return roomForClients(intakeBytes);
+  }
+
+  static long roomForClients(long intakeBytes) {
     long least = 2L * Limits.MAX_REQUEST_BYTES;
     return Math.max(Math.min(least + 2 * intakeBytes, BufferShares.ARRIVING), least);
   }

@@ -10,10 +10,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** The room is 100 bytes, and a caller waits for one step of time. */
+/** The room is 100 bytes and the buffers 200, and a caller waits for one step of time. */
 class BulkyWriteQueueTest {
   private final SteppedTime time = new SteppedTime(CHECKED_EVERY);
-  private final BulkyWriteQueue queue = new BulkyWriteQueue(100, time);
+  private final BulkyWriteQueue queue = new BulkyWriteQueue(100, 200, time);
   private final List<String> went = new ArrayList<>();
 
   @Test
@@ -107,6 +107,52 @@ class BulkyWriteQueueTest {
     assertThat(went).containsExactly("a", "stuck");
     time.step();
     assertThat(went).containsExactly("a", "stuck", "b");
+  }
+
+  @Test
+  void aSlowUploadLeavesTheRoomToOthersUntilItIsWhole() {
+    Call slow = new Call("slow", 100);
+    slow.arrived = 10;
+    time.step();
+    new Call("quick", 100).turn.end(false);
+    assertThat(went).containsExactly("slow", "quick");
+
+    slow.arrived = 100;
+    time.step();
+    new Call("later", 100);
+    assertThat(went).containsExactly("slow", "quick");
+    slow.turn.end(false);
+    assertThat(went).containsExactly("slow", "quick", "later");
+  }
+
+  @Test
+  void onlySlowConnectionsWaitForTheBuffersThatSlowUploadsFill() {
+    Call first = uploadSlowly("a");
+    uploadSlowly("b");
+    new Call("b", 100);
+    new Call("quick", 100).turn.end(false);
+    assertThat(went).containsExactly("a", "b", "quick");
+
+    first.turn.end(false);
+    assertThat(went).containsExactly("a", "b", "quick", "b");
+  }
+
+  @Test
+  void aConnectionIsSlowNoLongerAfterOneQuickUpload() {
+    uploadSlowly("a").turn.end(false);
+    new Call("a", 100).turn.end(false);
+    uploadSlowly("b");
+    uploadSlowly("c");
+    new Call("a", 100);
+
+    assertThat(went).containsExactly("a", "a", "b", "c", "a");
+  }
+
+  private Call uploadSlowly(String connection) {
+    Call call = new Call(connection, 100);
+    call.arrived = 20;
+    time.step();
+    return call;
   }
 
   private final class Call implements BulkyWriteQueue.Waiter {
