@@ -17,7 +17,7 @@ A write with a change of 512 KB or more sends only its headers. The port answers
 
 - The connection whose last turn is longest ago goes next (`BulkyWriteQueue`). A call waits for up to 2 s, and is then asked again. Its place is kept, and nobody waits for it meanwhile, which ends N42.
 - A turn lasts until the server has given the request's memory back, so the rooms further in seldom fill. If one is full all the same, the connection's next write goes first and alone, once.
-- A turn stops keeping others out when its bytes fall behind the pace that would take 5 s, and after 5 s in any case.
+- A turn stops keeping others out when its bytes fall behind the pace that would take 5 s, and after 5 s in any case. [A slow upload leaves the room to others](slow-links-held-the-queue.md) long before that.
 - The two refusals that come before parsing have no effect (`NoRoom`). A call waits for at most half of its changes' time, so a timeout usually finds a write refused, and not on its way.
 
 ## What was not built, and wrong guesses
@@ -49,7 +49,7 @@ In the last row the server's log shows the clients taking strict turns, at about
 A bulky write takes one more round trip. Batches of small changes do not wait, and are refused as before. Nothing that is stored changed.
 
 A client's first bulky write to a server is sent unasked, as are all those of an older client. They take their chance beside the queue, and no longer have others make way for them.
-After a server goes back to an older build, a client's next bulky write to it waits for 5 s and is sent again.
+After a server goes back to an older build, a client's next bulky write to it [waits for 5 s and is sent again](bulky-write-awaited-an-older-build.md).
 
 A caller that takes turns and sends nothing costs each round a quarter of a second for each of its connections. Writes that a server holds, as while their shard opens, can keep other tables' bulky writes waiting for 5 s.
 A write that is shed, or refused for full memtables, has used its turn. Bulky reads and the chunks of a load have no queue, and have lost the old order too.

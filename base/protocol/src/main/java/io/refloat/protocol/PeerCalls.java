@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,11 +40,21 @@ final class PeerCalls {
 
   private final Map<String, ClientCallMux> streamsByMethod = new ConcurrentHashMap<>();
 
-  private final Environment environment = Environment.system();
-  private volatile long progressNanos = environment.nanos();
+  private final Environment environment;
+  private volatile long progressNanos;
 
   /** {@code onFrame} is told of the answers that the channel does not see. */
   PeerCalls(Channel channel, Map<Long, CallFrames.Receiver> streams, Runnable onFrame) {
+    this(channel, streams, onFrame, Environment.system());
+  }
+
+  PeerCalls(
+      Channel channel,
+      Map<Long, CallFrames.Receiver> streams,
+      Runnable onFrame,
+      Environment environment) {
+    this.environment = environment;
+    progressNanos = environment.nanos();
     this.streams = streams;
     this.onFrame = onFrame;
     this.channel = channel;
@@ -110,9 +121,10 @@ final class PeerCalls {
         isBulky ? it -> hasQueue = QueuedWrites.isOfferedIn(it) : unused -> {};
     if (isBulky && hasQueue) {
       call = newCall(context, QueuedWrites.forCaller(method), options);
+      Runnable onGoAhead = unlessLate(() -> sendUnlessOver(call, request, reply), reply);
       synchronized (reply) {
         call.start(
-            new ReplyListener<>(reply, () -> sendUnlessOver(call, request, reply), onTrailers),
+            new ReplyListener<>(reply, onGoAhead, onTrailers),
             QueuedWrites.announce((WriteRequest) request));
         call.request(1);
       }
@@ -137,6 +149,28 @@ final class PeerCalls {
           context.close();
         });
     return reply;
+  }
+
+  /**
+   * Runs {@code send} if the go-ahead comes in time, and otherwise refuses the write, of which
+   * nothing has been sent. The peer may have gone back to an older build, and the progress of other
+   * calls says nothing of that.
+   */
+  private Runnable unlessLate(Runnable send, CompletableFuture<?> reply) {
+    var isDecided = new AtomicBoolean();
+    environment.after(
+        Limits.CALL_TIMEOUT,
+        () -> {
+          if (!reply.isDone() && !isDecided.getAndSet(true)) {
+            hasQueue = false;
+            reply.completeExceptionally(NoRoom.TO_ARRIVE.asRuntimeException());
+          }
+        });
+    return () -> {
+      if (!isDecided.getAndSet(true)) {
+        send.run();
+      }
+    };
   }
 
   /** gRPC's calls are not safe to share, and another thread may be cancelling this one. */
