@@ -33,6 +33,9 @@ import org.slf4j.LoggerFactory;
  * its contexts, since making one costs more than a handshake. Safe to use from any thread.
  */
 public final class TlsCredentials {
+  /** Names that take longer from {@link #namesToTell} to {@link #hear} must be dropped. */
+  public static final Duration LONGEST_EXCHANGE = HeardRevocations.LOST_ON_THE_WAY;
+
   /**
    * The host name that only nodes' certificates carry, and that a caller checks for in place of the
    * address. Any node may read and write all data, so telling one from another would protect
@@ -192,11 +195,13 @@ public final class TlsCredentials {
         || (holder.role() != AccessRole.NODE && heard.contains(holder.name()));
   }
 
-  RevokedNames namesToTell() {
+  /** The revoked names that this node knows, for another node. */
+  public RevokedNames namesToTell() {
     return heard.besides(revoked);
   }
 
-  void hear(RevokedNames told, String teller) {
+  /** Shuts out the names that another node has told. */
+  public void hear(RevokedNames told, String teller) {
     List<String> news = heard.hear(told);
     if (!news.isEmpty()) {
       log.info("{} says that {} are revoked", teller, TextLines.visible(news.toString()));

@@ -1,12 +1,10 @@
-package io.refloat.protocol.security;
+package io.refloat.protocol;
 
 import io.grpc.stub.StreamObserver;
 import io.refloat.environment.Environment;
-import io.refloat.protocol.Address;
-import io.refloat.protocol.Callers;
-import io.refloat.protocol.Network;
 import io.refloat.protocol.revocation.RevocationsGrpc;
 import io.refloat.protocol.revocation.RevokedNames;
+import io.refloat.protocol.security.TlsCredentials;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -15,13 +13,13 @@ import java.util.function.Supplier;
  * Spreads revoked names among nodes of every role, with no coordinator. Each second a node trades
  * what it knows with one of those that it calls anyway.
  */
-public final class RevocationExchange extends RevocationsGrpc.RevocationsImplBase {
+final class RevocationExchange extends RevocationsGrpc.RevocationsImplBase {
   private static final Duration EVERY = Duration.ofSeconds(1);
 
   private final TlsCredentials own;
   private volatile boolean stopped;
 
-  public RevocationExchange(TlsCredentials own) {
+  RevocationExchange(TlsCredentials own) {
     this.own = own;
   }
 
@@ -33,7 +31,7 @@ public final class RevocationExchange extends RevocationsGrpc.RevocationsImplBas
   }
 
   /** Goes on until it is stopped. A call that fails is made up for by the next. */
-  public void keepAsking(Network network, Supplier<Optional<Address>> anyPeer) {
+  void keepAsking(Network network, Supplier<Optional<Address>> anyPeer) {
     if (stopped) {
       return;
     }
@@ -47,11 +45,11 @@ public final class RevocationExchange extends RevocationsGrpc.RevocationsImplBas
             peer,
             RevocationsGrpc.getExchangeMethod(),
             own.namesToTell(),
-            HeardRevocations.LOST_ON_THE_WAY)
+            TlsCredentials.LONGEST_EXCHANGE)
         .thenAccept(told -> own.hear(told, peer.toString()));
   }
 
-  public void stop() {
+  void stop() {
     stopped = true;
   }
 }
