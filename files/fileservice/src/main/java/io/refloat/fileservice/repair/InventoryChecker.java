@@ -15,8 +15,10 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
@@ -99,6 +101,9 @@ record InventoryChecker(
     var unaccounted = new LongAdder();
     unaccounted.add(Arrays.stream(digests).sum());
     var foreign = new LongAdder();
+    var uncounted = new HashSet<SegmentId>();
+    var allRead = new CompletableFuture<Set<SegmentId>>();
+    mender.checkStrays(node.name(), allRead);
     readPages(
         node,
         Longs.asList(digests),
@@ -106,12 +111,14 @@ record InventoryChecker(
           unaccounted.add(-page.getLeftOut());
           InventoryReply.Builder rest = page.toBuilder().clearCopies();
           unaccounted.add(-sumCountedOn(page, node, rest));
+          rest.getCopiesList().forEach(it -> uncounted.add(SegmentId.of(it.getSegment())));
           foreign.add(
               rest.getCopiesList().stream()
                   .filter(it -> !namespace().isOurs(SegmentId.of(it.getSegment())))
                   .count());
           deleteUnwanted(node, rest.build());
         });
+    allRead.complete(uncounted);
     if (foreign.sum() > 0) {
       log.error(
           "File node {} holds {} copies that this catalog never knew of, and keeps them. If the"

@@ -121,6 +121,34 @@ final class RepairScheduler {
   }
 
   /**
+   * Forgets the strays that a node turns out not to have. Only those that are known by now are
+   * judged, so this must be called before the node is asked.
+   *
+   * @param held completes with at least all of its unlisted copies, or never
+   */
+  void checkStrays(String node, CompletableFuture<Set<SegmentId>> held) {
+    notes.add(
+        () -> {
+          List<SegmentId> believed =
+              evidence.keySet().stream().filter(id -> isStray(id, node)).toList();
+          var _ = held.thenAccept(ids -> notes.add(() -> forgetStrays(node, believed, ids)));
+        });
+  }
+
+  private void forgetStrays(String node, List<SegmentId> believed, Set<SegmentId> held) {
+    for (SegmentId id : believed) {
+      if (!held.contains(id) && isStray(id, node)) {
+        revise(id, known -> known.withoutStray(node));
+        examine(id);
+      }
+    }
+  }
+
+  private boolean isStray(SegmentId id, String node) {
+    return evidenceOf(id).strays().contains(node);
+  }
+
+  /**
    * Says which of a node's unlisted copies may be deleted, and keeps the others in mind as sources.
    *
    * @param inventoried the nodes whose missing copies have all been reported here by now
@@ -154,7 +182,7 @@ final class RepairScheduler {
     if (namespace.segment(id) instanceof Sealed segment
         && !segment.frames().isEmpty()
         && !segment.nodes().contains(node)
-        && !evidenceOf(id).strays().contains(node)) {
+        && !isStray(id, node)) {
       revise(id, known -> known.withStray(node));
       startAfresh(id);
       examine(id);

@@ -109,6 +109,39 @@ class UnlistedCopiesTest {
   }
 
   @Test
+  void oneThatIsGoneIsForgottenAndSoNeverListed() {
+    RepairScenario.runAtNewest(
+        scratch,
+        4,
+        4,
+        it -> {
+          it.write(1, 1_000);
+          StoragePath file = it.files.getFirst();
+          FileNodeHost off = it.node(it.holdersOf(file).getFirst());
+          off.kill();
+          it.await(40, _ -> !it.holdersOf(file).contains(off.name));
+          List<FileNodeHost> listed = it.holdersOf(file).stream().map(it::node).toList();
+          listed.getFirst().kill(); // while it is waited for, no unlisted copy is deleted
+          it.driver.sleep(SECOND.multipliedBy(5));
+          off.start();
+          it.driver.sleep(SECOND.multipliedBy(3));
+          off.kill();
+          off.files();
+          Files.delete(off.pathOf(it.segmentOf(file)));
+          off.start();
+          it.driver.sleep(SECOND.multipliedBy(3));
+
+          listed.get(1).kill();
+          listed.get(2).kill();
+          it.driver.sleep(WAIT);
+
+          assertThat(it.holdersOf(file)).doesNotContain(off.name);
+          listed.forEach(FileNodeHost::start);
+          it.await(60, RepairScenario::isWhole);
+        });
+  }
+
+  @Test
   void oneThatWasLateForASealServesOnceTheOthersAreGone() {
     RepairScenario.run(
         scratch,
