@@ -883,3 +883,5 @@ These demanded that an undo be given up for room, or that a plain drop make room
 - **`StuckOperationsTest.onFullDisksOneThatNeedsRoomGivesWayToTheDrop`** demands that the plain drop is rolled back and names `--purge`, and that a purging one completes.
 - **`FullDiskSpell`**, in the simulation and the chaos drill: within the same minute, a plain drop must complete *with its undo*, or be rolled back for want of room and a purging one complete.
 - **`SlowFileTest.aFileThatIsNeverFinishedIsDeletedAfterItsHour…`** pauses its writer in place of killing it, with the same bounds. A killed writer's copies [now go at once](bugs/failed-flushes-filled-the-disks.md), which `AbandonedFilesTest` demands.
+
+A tester who wrote none of these found most as strict under the new rule, and three looser. `itDoesSoIfRoomReturnsSoon…` has an easier workload, `soDoesARangeDeleteOnExhaustedDisks` gives its plain case 90 s more, and `FullDiskSpell` accepts any rollback for want of room.

@@ -125,11 +125,12 @@ These have the most to teach:
 | GT1, GT5 | [A reader ended servers by asking for cuts, and saw deleted keys](cuts-ended-servers.md) | fixed |
 | LM4, CI6, DS6, N42 | [A large write was refused until it timed out](large-writes-had-no-queue.md) | fixed |
 | NL4 | [One caller on several machines kept all others out of a gateway](one-name-filled-a-gateway.md) | fixed |
-| CO17, CO18, CO16, BP1 | [After a takeover on full disks, a drop made no room](takeover-kept-disks-full.md) | fixed |
+| CO17, CO18, CO16, BP1 | [After a takeover on full disks, a drop made no room](takeover-kept-disks-full.md) | CO17 is now the rule: a plain drop keeps its undo, and makes no room |
 | NL1 | [An owner's snapshots passed its limit on space without bound](snapshots-passed-a-limit-on-space.md) | fixed |
 | NL2 | [Through a gateway, one caller's overload was refused to the others](one-callers-ration-hit-the-others.md) | fixed |
-| NO1, NO2 | [A schedule of chosen tables deleted, or did not restore, a needed backup](schedule-deleted-what-was-needed.md#two-more-ways-with---table-no1-no2) | fixed |
-| NC1, NC2 | [Drained servers got orphans while a slow one stayed empty](drained-servers-came-before-a-slow-one.md) | fixed |
+| NO1, NO2, VS1, VS2, VS6 | [A schedule of chosen tables deleted, or did not restore, a needed backup](schedule-deleted-what-was-needed.md#two-more-ways-with---table-no1-no2) | fixed |
+| | [Repair remembered copies that were gone](repair-remembered-deleted-copies.md) | fixed |
+| NC1, NC2, VS5 | [Drained servers got orphans while a slow one stayed empty](drained-servers-came-before-a-slow-one.md) | fixed |
 | PB2, HB11, AM5, VH2 | [A job skipped shards that changed while it was planned](spark-skipped-changing-shards.md) | fixed |
 | PB1, AM2, VH4 | [A copy from HBase was compared with itself](copy-compared-refloat-with-itself.md) | fixed |
 | PB5 | [Imported cells had expired on arrival](imported-cells-expired-at-once.md) | fixed |

@@ -32,14 +32,23 @@ An independent test of the operator's tools at `482bd396` found that BK23 and BK
 | NO1 | After a drop and an undrop, `backup schedule restore` left the live table out and exited with 0, for up to a whole period |
 | NO2 | A drop was marked only at the routine upkeep, up to a day later. A new table of that name then made the last backup expire |
 
-The schedule now records whether each table is there, missing or has returned. A drop makes the upkeep due at once, where `--all` waited 10 minutes, and a return makes the backup due. Telling a return by the text of the last failure was not taken: a drop and an undrop within one period leave none.
-It costs a field in the schedule's state, at version 13, and one upkeep for each drop. A quick undrop now also leaves a backup that never expires.
-`BackupScheduleTest.thatBackupOutlivesThoseOfANewTableOfItsName` and `aChosenTableWhoseDropIsUndoneIsRestoredAfterAll` were seen to fail.
+**Our first fix only hastened things.** It made the upkeep due at a drop, and the backup due at a return. An independent test of it broke it three ways within half an hour:
+
+| id | how it showed |
+|---|---|
+| VS1 | A table was dropped and made again while its backup was being copied, so no upkeep saw it missing, and all its backups expired |
+| VS2 | The same while the place was away |
+| VS6 | After an undrop, the backup that was to cancel the mark waited behind four others |
+
+The fault was to infer a drop from what an upkeep happens to see, and to let one mark mean two things. Now the schedule records each time that a table comes or goes, by the name of its last backup, and keeps that until an upkeep has told the place. `.kept` spares a backup for good. `.dropped` only leaves it out of a restore, and the upkeep deletes it when the table returns.
+At first a folder that was away passed for an empty one, so the upkeep succeeded and the drop was forgotten. It now fails if it finds no backup at all.
+
+It costs two fields in the schedule's state and one kind of key, at version 13, and an upkeep without a prune whenever a table comes or goes. A quick undrop now also leaves a backup that never expires.
+The seven cases of `BackupScheduleTest` from `thatBackupOutlivesThoseOfANewTableOfItsName` on were seen to fail.
 
 ## What is left
 
-- While every backup after an undrop is rolled back, the table still counts as dropped. The schedule shows as failing then.
-- A table that is made again before the schedule has marked its drop counts as the same. Tables' ids could tell, but an undrop and a restore change those too, and a table that is made afresh each night would keep a backup for each night.
+- A table that is made again within the half second between two of the schedule's looks counts as the same. Tables' ids could tell, but an undrop and a restore change those too, and a table that is made afresh each night would keep a backup for each night.
 - An undrop after the mark leaves one backup that only `backup delete` removes.
 - BK22 and BK25 [were cured only in part](schedule-deleted-under-a-restore.md) at first.
 - Another cluster's restore is not seen at all, so remove the schedule first if the old cluster still runs.

@@ -77,9 +77,17 @@ public record BackupId(String name, String attempt) {
     return folder() + attempt + ".manifest";
   }
 
-  /** An empty object, which says that a schedule's table was dropped after this backup. */
+  /**
+   * An empty object, which says that a schedule's table was dropped after this backup, and has not
+   * returned.
+   */
   String droppedKey() {
     return folder() + attempt + ".dropped";
+  }
+
+  /** Another, which says that it was its table's last, and so never expires. */
+  String keptKey() {
+    return folder() + attempt + ".kept";
   }
 
   String indexKey() {

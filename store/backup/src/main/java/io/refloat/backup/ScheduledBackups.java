@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -46,6 +47,12 @@ public record ScheduledBackups(BackupRepository repository, String schedule) {
     boolean isAbandoned(Entry backup);
 
     boolean isTableDropped(BackupHeader backup);
+
+    /** For each drop that the place may not know of, the time in the last name given before it. */
+    List<Instant> namesBeforeDrops(String table);
+
+    /** Whether a drop has come after some table's complete backup, and may not be known there. */
+    boolean hasUntoldDrop();
   }
 
   /** Needs no cluster's id unless several have complete backups there. */
@@ -84,7 +91,7 @@ public record ScheduledBackups(BackupRepository repository, String schedule) {
    * how many it has deleted.
    */
   public int expire(long cluster, Retention retention) throws IOException {
-    Set<String> records = repository.records();
+    var records = new HashSet<>(repository.records());
     List<Entry> all = list(records, it -> hasOwnName(it) || !records.contains(it.manifestKey()));
     Set<String> bases =
         all.stream()
@@ -97,29 +104,63 @@ public record ScheduledBackups(BackupRepository repository, String schedule) {
             .filter(it -> records.contains(it.id().headerKey()))
             .filter(it -> isOwn(it) && it.header().getClusterId() == cluster)
             .filter(it -> isComplete(it) || it.state() == State.UNFINISHED);
+    List<List<Entry>> tables = byTable(own);
+    if (tables.isEmpty() && retention.hasUntoldDrop()) {
+      throw new BackupException(
+          "none of the schedule's backups is there, so no drop can be marked");
+    }
     int deleted = 0;
-    for (List<Entry> ofTable : byTable(own)) {
+    for (List<Entry> ofTable : tables) {
       List<Entry> complete = ofTable.stream().filter(ScheduledBackups::isComplete).toList();
+      if (!complete.isEmpty()) {
+        markDrops(complete, retention, records);
+      }
       var due = new ArrayList<Entry>();
       ofTable.stream().filter(it -> !isComplete(it) && retention.isAbandoned(it)).forEach(due::add);
       due.addAll(
           behindLastGood(
               complete,
               it -> retention.hasExpired(it.header()) && !bases.contains(it.id().asBase())));
-      due.removeIf(it -> isComplete(it) && records.contains(it.id().droppedKey()));
+      due.removeIf(
+          it ->
+              isComplete(it)
+                  && (records.contains(it.id().keptKey())
+                      || records.contains(it.id().droppedKey())));
       for (Entry entry : due) {
         if (!retention.isInUse(entry.id())) {
           repository.discard(entry.id());
           deleted++;
         }
       }
-      if (!complete.isEmpty()
-          && retention.isTableDropped(complete.getFirst().header())
-          && !records.contains(complete.getFirst().id().droppedKey())) {
-        repository.objects().write(complete.getFirst().id().droppedKey(), _ -> {});
-      }
     }
     return deleted;
+  }
+
+  /** Adds what it writes to {@code records}. */
+  private void markDrops(List<Entry> newestFirst, Retention retention, Set<String> records)
+      throws IOException {
+    Entry newest = newestFirst.getFirst();
+    for (Instant named : retention.namesBeforeDrops(newest.header().getTable())) {
+      Optional<Entry> last =
+          newestFirst.stream()
+              .filter(it -> !ScheduledName.of(it.id()).time().isAfter(named))
+              .findFirst();
+      if (last.isPresent()) {
+        mark(last.get().id().keptKey(), records);
+      }
+    }
+    if (retention.isTableDropped(newest.header())) {
+      mark(newest.id().droppedKey(), records);
+    } else if (records.contains(newest.id().droppedKey())) {
+      mark(newest.id().keptKey(), records);
+      repository.objects().store().delete(newest.id().droppedKey());
+    }
+  }
+
+  private void mark(String key, Set<String> records) throws IOException {
+    if (records.add(key)) {
+      repository.objects().write(key, _ -> {});
+    }
   }
 
   /** Those that are due, and older than one whose every file is there. */

@@ -56,9 +56,9 @@ final class DrainedServers {
   }
 
   /**
-   * Whom to try next. Drained and slow servers get their turn once all {@code others} have failed.
-   * One whose drain has completed may be about to be stopped, so it is spared for as long as
-   * another try elsewhere may do.
+   * Whom to try next. Drained servers get their turn once all {@code others} have failed. One whose
+   * drain has completed may be about to be stopped, so it is spared for as long as another try
+   * elsewhere may do.
    */
   List<ServerState> nextToTry(
       View<ClusterState> view,

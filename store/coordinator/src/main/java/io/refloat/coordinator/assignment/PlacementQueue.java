@@ -137,22 +137,36 @@ final class PlacementQueue {
     ClusterState state = transaction.state();
     Set<ServerState> usual = Set.copyOf(servers);
     List<ServerState> spare =
-        Stream.concat(responsive.stream(), gate.shunned(state).stream())
-            .distinct()
+        responsive.stream()
             .filter(it -> !usual.contains(it) && !quarantine.isHost(it.incarnation()))
             .toList();
+    List<ServerState> others = withSlowOnesIfAllFailed(state, servers);
     var asked = new HashSet<ServerState>();
     shards.stream()
         .collect(Collectors.groupingBy(drained::isOverdue, TreeMap::new, Collectors.toList()))
         .forEach(
             (isOverdue, group) -> {
               List<ServerState> next =
-                  withoutStragglers(drained.nextToTry(transaction, servers, spare, isOverdue));
+                  withoutStragglers(drained.nextToTry(transaction, others, spare, isOverdue));
               assign(transaction, plan(state, group, next));
               asked.addAll(next);
             });
     // Once all have failed, each gets another turn, or the two lightest would have every one.
     asked.forEach(server -> slowOpens.tryAgain(server.incarnation()));
+  }
+
+  /** They get their turn before any that is drained. */
+  private List<ServerState> withSlowOnesIfAllFailed(ClusterState state, List<ServerState> servers) {
+    if (!servers.stream().allMatch(it -> slowOpens.hasGivenUpOn(it.incarnation()))) {
+      return servers;
+    }
+    Stream<ServerState> slow =
+        gate.shunned(state).stream()
+            .filter(
+                it ->
+                    !state.directives().isDrained(it.name())
+                        && !quarantine.isHost(it.incarnation()));
+    return Stream.concat(servers.stream(), slow).distinct().toList();
   }
 
   /** Nobody can use a table that is being created. By this time a late server is back, or dead. */

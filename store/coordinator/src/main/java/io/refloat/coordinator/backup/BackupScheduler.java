@@ -12,10 +12,8 @@ import io.refloat.coordinator.operations.CreateBackup;
 import io.refloat.coordinator.operations.Refusal;
 import io.refloat.coordinator.state.BackupSchedule;
 import io.refloat.coordinator.state.BackupSchedule.Moment;
-import io.refloat.coordinator.state.BackupSchedule.Presence;
 import io.refloat.coordinator.state.BackupSchedule.Progress;
 import io.refloat.coordinator.state.BackupSchedule.Terms;
-import io.refloat.coordinator.state.BackupSchedule.Upkeep;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.TableState;
@@ -24,9 +22,7 @@ import io.refloat.procedure.ProcedureStatus;
 import io.refloat.procedure.Transaction;
 import io.refloat.procedure.View;
 import java.time.Duration;
-import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -107,27 +103,15 @@ public final class BackupScheduler {
     }
   }
 
-  /**
-   * The place must learn of a drop at once, or a new table of that name would have the last backup
-   * expire. Only a later backup tells it of a return, so that is due at once too.
-   */
+  /** The upkeep then tells the place. */
   private static void noteDropsAndReturns(
       Transaction<ClusterState, ClusterChange, Effect> transaction, BackupSchedule schedule) {
     Set<String> serving = servingTables(transaction.state());
-    List<Progress> changed =
-        schedule.tables().values().stream()
-            .filter(it -> !it.isRunning() && !it.seen(serving.contains(it.table())).equals(it))
-            .limit(MOST_NEW_TABLES_AT_ONCE)
-            .map(it -> it.seen(serving.contains(it.table())))
-            .toList();
-    changed.forEach(
-        it -> transaction.change(new ClusterChange.ScheduleAdvanced(schedule.name(), it)));
-    if (changed.stream().anyMatch(it -> it.presence() == Presence.MISSING)) {
-      Duration now = transaction.clock().truncatedTo(ChronoUnit.MILLIS);
-      transaction.change(
-          new ClusterChange.ScheduleKeptUp(
-              schedule.name(), new Upkeep(now, schedule.upkeep().failure())));
-    }
+    schedule.tables().values().stream()
+        .filter(it -> it.isMissing() == serving.contains(it.table()))
+        .limit(MOST_NEW_TABLES_AT_ONCE)
+        .map(it -> new ClusterChange.ScheduleAdvanced(schedule.name(), it.cameOrWent()))
+        .forEach(transaction::change);
   }
 
   /** Neither one that is being dropped, nor its namesake that is being made. */
@@ -153,6 +137,7 @@ public final class BackupScheduler {
         .forEach(transaction::change);
     schedule.tables().values().stream()
         .filter(it -> !it.isRunning() && !wanted.contains(it.table()))
+        .filter(it -> it.untold().isEmpty() || !schedule.hasUsedItsPlace())
         .limit(MOST_NEW_TABLES_AT_ONCE)
         .map(it -> new ClusterChange.ScheduleLeft(terms.name(), it.table()))
         .forEach(transaction::change);
@@ -163,6 +148,7 @@ public final class BackupScheduler {
     Moment now = ScheduleViews.now(transaction);
     long running = schedule.tables().values().stream().filter(Progress::isRunning).count();
     schedule.tables().values().stream()
+        .filter(it -> !it.isMissing() || schedule.terms().tables().contains(it.table()))
         .filter(it -> !it.isRunning() && isDue(it, schedule.terms(), now))
         .sorted(Comparator.comparing(Progress::named))
         .limit(Math.max(MOST_RUNNING - running, 0))
@@ -172,9 +158,7 @@ public final class BackupScheduler {
   private static boolean isDue(Progress table, Terms terms, Moment now) {
     Duration pause =
         table.failure().isEmpty() ? terms.every() : Comparators.min(terms.every(), RETRY_AFTER);
-    return !table.hasBeenTried()
-        || table.presence() == Presence.RETURNED
-        || table.tried().until(now).compareTo(pause) >= 0;
+    return !table.hasBeenTried() || table.tried().until(now).compareTo(pause) >= 0;
   }
 
   private static void begin(

@@ -1,6 +1,7 @@
 package io.refloat.coordinator.backup;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Maps;
 import io.refloat.backup.BackupException;
 import io.refloat.backup.BackupId;
 import io.refloat.backup.BackupLocation;
@@ -12,6 +13,7 @@ import io.refloat.coordinator.operations.CreateBackup;
 import io.refloat.coordinator.operations.RestoreBackup;
 import io.refloat.coordinator.state.BackupSchedule;
 import io.refloat.coordinator.state.BackupSchedule.Moment;
+import io.refloat.coordinator.state.BackupSchedule.Progress;
 import io.refloat.coordinator.state.BackupSchedule.Terms;
 import io.refloat.coordinator.state.BackupSchedule.Upkeep;
 import io.refloat.coordinator.state.ClusterChange;
@@ -20,8 +22,11 @@ import io.refloat.procedure.Transaction;
 import io.refloat.protocol.backup.BackupHeader;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -50,7 +55,13 @@ final class ScheduleUpkeep {
 
   /** What the cluster knew before the listing. It says nothing of a backup that began later. */
   private record Knowledge(
-      Term term, Terms terms, Moment now, Set<String> tables, Set<String> backingUp)
+      Term term,
+      Terms terms,
+      Moment now,
+      Set<String> tables,
+      Set<String> backingUp,
+      Map<String, Progress> untold,
+      boolean isRoutine)
       implements ScheduledBackups.Retention {
     /** Both clocks must say so, so that neither alone can delete it early. */
     @Override
@@ -84,6 +95,19 @@ final class ScheduleUpkeep {
           && !tables.contains(backup.getTable());
     }
 
+    @Override
+    public List<Instant> namesBeforeDrops(String table) {
+      Progress progress = untold.get(table);
+      return progress == null ? List.of() : progress.readyToTell();
+    }
+
+    @Override
+    public boolean hasUntoldDrop() {
+      return untold.values().stream()
+          .anyMatch(
+              it -> it.saved().micros() != 0 && it.readyToTell().getLast().isAfter(Instant.EPOCH));
+    }
+
     private Duration ageOf(BackupHeader backup) {
       return now.clock().minusMillis(backup.getClockMillis());
     }
@@ -93,15 +117,16 @@ final class ScheduleUpkeep {
     this.term = term;
   }
 
-  /** Not before some backup has succeeded, since the place may not even exist until then. */
+  /** It is also due when a table has come or gone, unless it has just failed. */
   void beginIfDue(
       Transaction<ClusterState, ClusterChange, Effect> transaction, BackupSchedule schedule) {
     Moment now = ScheduleViews.now(transaction);
-    boolean isUsed =
-        schedule.upkeep().due().isPositive()
-            || schedule.tables().values().stream().anyMatch(it -> it.saved().micros() != 0);
-    if (!isUsed
-        || now.clock().compareTo(schedule.upkeep().due()) < 0
+    Map<String, Progress> untold =
+        Map.copyOf(Maps.filterValues(schedule.tables(), it -> !it.readyToTell().isEmpty()));
+    boolean isRoutine = now.clock().compareTo(schedule.upkeep().due()) >= 0;
+    boolean hasNews = !untold.isEmpty() && schedule.upkeep().failure().isEmpty();
+    if (!schedule.hasUsedItsPlace()
+        || !(isRoutine || hasNews)
         || !running.add(schedule.terms().where())) {
       return;
     }
@@ -113,7 +138,9 @@ final class ScheduleUpkeep {
             BackupScheduler.servingTables(transaction.state()),
             transaction.live(CreateBackup.class).stream()
                 .map(it -> it.order().backup())
-                .collect(Collectors.toSet()));
+                .collect(Collectors.toSet()),
+            untold,
+            isRoutine);
     transaction.send(
         new Effect.Start(() -> term.environment().startDedicated("upkeep", () -> run(knowledge))));
   }
@@ -131,7 +158,7 @@ final class ScheduleUpkeep {
       int backups =
           new ScheduledBackups(repository, terms.name())
               .expire(term.storage().clusterId(), knowledge);
-      int files = repository.prune();
+      int files = knowledge.isRoutine() ? repository.prune() : 0;
       if (backups + files > 0) {
         log.info("Schedule {} has deleted {} backups and {} files", terms.name(), backups, files);
       }
@@ -152,14 +179,33 @@ final class ScheduleUpkeep {
     if (schedule == null || !schedule.terms().equals(terms)) {
       return;
     }
-    boolean hasLostTable =
-        !BackupScheduler.servingTables(transaction.state()).containsAll(before.tables());
-    Duration usual = Comparators.max(terms.every(), terms.keep().dividedBy(TIMES_WHILE_KEPT));
-    Duration retry = Comparators.min(terms.every(), BackupScheduler.RETRY_AFTER);
-    Duration pause = !failure.isEmpty() ? retry : hasLostTable ? Duration.ZERO : usual;
+    if (failure.isEmpty()) {
+      noteTold(transaction, schedule, before.untold());
+      if (!before.isRoutine()) {
+        return;
+      }
+    }
+    Duration pause =
+        failure.isEmpty()
+            ? Comparators.max(terms.every(), terms.keep().dividedBy(TIMES_WHILE_KEPT))
+            : Comparators.min(terms.every(), BackupScheduler.RETRY_AFTER);
     Duration due = transaction.clock().plus(Comparators.min(pause, LONGEST_PAUSE));
     transaction.change(
         new ClusterChange.ScheduleKeptUp(
             terms.name(), new Upkeep(due.truncatedTo(ChronoUnit.MILLIS), failure)));
+  }
+
+  /** Of a table that has come or gone again meanwhile, the place has yet to hear. */
+  private static void noteTold(
+      Transaction<ClusterState, ClusterChange, Effect> transaction,
+      BackupSchedule schedule,
+      Map<String, Progress> before) {
+    for (Progress now : schedule.tables().values()) {
+      Progress then = before.get(now.table());
+      if (then != null && then.isMissing() == now.isMissing()) {
+        transaction.change(
+            new ClusterChange.ScheduleAdvanced(schedule.name(), now.having(then.readyToTell())));
+      }
+    }
   }
 }

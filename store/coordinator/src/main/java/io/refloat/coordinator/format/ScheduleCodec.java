@@ -4,7 +4,6 @@ import com.google.common.collect.ImmutableSortedMap;
 import io.refloat.backup.BackupLocation;
 import io.refloat.coordinator.state.BackupSchedule;
 import io.refloat.coordinator.state.BackupSchedule.Moment;
-import io.refloat.coordinator.state.BackupSchedule.Presence;
 import io.refloat.coordinator.state.BackupSchedule.Progress;
 import io.refloat.coordinator.state.BackupSchedule.Terms;
 import io.refloat.coordinator.state.BackupSchedule.Upkeep;
@@ -124,7 +123,8 @@ public final class ScheduleCodec {
         .setSavedClockMillis(progress.saved().clock().toMillis())
         .setSavedMicros(progress.saved().micros())
         .setFailure(progress.failure())
-        .setPresence(StoredScheduledTable.Presence.valueOf(progress.presence().name()))
+        .setIsMissing(progress.isMissing())
+        .addAllUntoldNamedSeconds(progress.untold().stream().map(Instant::getEpochSecond).toList())
         .build();
   }
 
@@ -136,12 +136,7 @@ public final class ScheduleCodec {
         new Moment(Duration.ofMillis(stored.getTriedClockMillis()), stored.getTriedMicros()),
         new Moment(Duration.ofMillis(stored.getSavedClockMillis()), stored.getSavedMicros()),
         stored.getFailure(),
-        switch (stored.getPresence()) {
-          case THERE -> Presence.THERE;
-          case MISSING -> Presence.MISSING;
-          case RETURNED -> Presence.RETURNED;
-          case UNRECOGNIZED ->
-              throw StateDecoder.unknown("presence of a table", stored.getPresenceValue());
-        });
+        stored.getIsMissing(),
+        stored.getUntoldNamedSecondsList().stream().map(Instant::ofEpochSecond).toList());
   }
 }

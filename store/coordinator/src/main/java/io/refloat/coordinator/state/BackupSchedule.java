@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,13 +52,6 @@ public record BackupSchedule(Terms terms, Upkeep upkeep, SortedMap<String, Progr
     }
   }
 
-  /** What the schedule last saw of a table. One that has returned has had no backup begun since. */
-  public enum Presence {
-    THERE,
-    MISSING,
-    RETURNED
-  }
-
   /**
    * Of one table.
    *
@@ -66,6 +60,7 @@ public record BackupSchedule(Terms terms, Upkeep upkeep, SortedMap<String, Progr
    * @param tried when that began
    * @param saved when its last good backup began; or, with no time of day, when it was taken on
    * @param failure why the last that has ended failed, or empty
+   * @param untold {@code named} at each time that it came or went, until the place has been told
    */
   public record Progress(
       String table,
@@ -74,10 +69,11 @@ public record BackupSchedule(Terms terms, Upkeep upkeep, SortedMap<String, Progr
       Moment tried,
       Moment saved,
       String failure,
-      Presence presence) {
+      boolean isMissing,
+      List<Instant> untold) {
     public static Progress first(String table, Duration clock) {
       var never = new Moment(clock, 0);
-      return new Progress(table, 0, Instant.EPOCH, never, never, "", Presence.THERE);
+      return new Progress(table, 0, Instant.EPOCH, never, never, "", false, List.of(Instant.EPOCH));
     }
 
     public boolean isRunning() {
@@ -94,27 +90,42 @@ public record BackupSchedule(Terms terms, Upkeep upkeep, SortedMap<String, Progr
     }
 
     public Progress begun(long id, Moment now) {
-      Presence next = presence == Presence.RETURNED ? Presence.THERE : presence;
-      return new Progress(table, id, nextName(now), now, saved, failure, next);
+      return new Progress(table, id, nextName(now), now, saved, failure, isMissing, untold);
     }
 
     public Progress succeeded() {
-      return new Progress(table, 0, named, tried, tried, "", presence);
+      return new Progress(table, 0, named, tried, tried, "", isMissing, untold);
     }
 
     public Progress failed(String why) {
-      return new Progress(table, 0, named, tried, saved, why, presence);
+      return new Progress(table, 0, named, tried, saved, why, isMissing, untold);
     }
 
-    public Progress seen(boolean exists) {
-      Presence ifThere = presence == Presence.MISSING ? Presence.RETURNED : presence;
-      return new Progress(
-          table, operation, named, tried, saved, failure, exists ? ifThere : Presence.MISSING);
+    /** It has been dropped, or a table has its name again. */
+    public Progress cameOrWent() {
+      List<Instant> more = Stream.concat(untold.stream(), Stream.of(named)).distinct().toList();
+      return new Progress(table, operation, named, tried, saved, failure, !isMissing, more);
+    }
+
+    /** Those of {@link #untold} whose last backup has ended. */
+    public List<Instant> readyToTell() {
+      return untold.stream().filter(it -> !isRunning() || it.isBefore(named)).toList();
+    }
+
+    public Progress having(List<Instant> told) {
+      List<Instant> left = untold.stream().filter(it -> !told.contains(it)).toList();
+      return new Progress(table, operation, named, tried, saved, failure, isMissing, left);
     }
   }
 
   public String name() {
     return terms.name();
+  }
+
+  /** Until some backup has succeeded, the place may not even exist. */
+  public boolean hasUsedItsPlace() {
+    return upkeep.due().isPositive()
+        || tables.values().stream().anyMatch(it -> it.saved().micros() != 0);
   }
 
   /** Applies a change to all schedules, which are by name. */

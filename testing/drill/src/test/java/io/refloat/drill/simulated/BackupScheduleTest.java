@@ -35,6 +35,8 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Schedules on real coordinators and servers in virtual time, with backups in a real folder. */
 class BackupScheduleTest {
@@ -191,6 +193,80 @@ class BackupScheduleTest {
           cluster.sleep(Duration.ofSeconds(5));
 
           assertThat(backups.latest(Optional.empty()).backups()).hasSize(1);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void alsoIfItIsDroppedAndMadeAgainWhileItsBackupIsBeingCopied(boolean isChosen) {
+    PlainCluster.run(
+        cluster -> {
+          fill(cluster, "t");
+          Admin admin = cluster.client.admin();
+          admin.run(schedule(isChosen ? List.of("t") : List.of()).withCopyRate(8 << 10));
+          cluster.sleep(Duration.ofSeconds(3));
+          admin.run(dropTable("t").purging());
+          cluster.sleep(Duration.ofSeconds(3));
+          cluster.create("t", 1);
+          assertThat(running(cluster)).hasSize(1);
+          Entry ofDropped = backupsOf("t").getFirst();
+
+          cluster.sleep(KEEP.multipliedBy(6));
+
+          assertThat(backupsOf("t")).map(Entry::id).contains(ofDropped.id()).hasSizeLessThan(8);
+        });
+  }
+
+  @Test
+  void orWhileThePlaceIsAway(@TempDir Path elsewhere) {
+    PlainCluster.run(
+        cluster -> {
+          fill(cluster, "t");
+          Admin admin = cluster.client.admin();
+          admin.run(schedule(List.of("t")));
+          cluster.sleep(EVERY.plusSeconds(5));
+          Entry ofDropped = backupsOf("t").getLast();
+          Path away = Files.move(where, elsewhere.resolve("away"));
+          Files.createFile(where);
+          admin.run(dropTable("t").purging());
+          cluster.sleep(Duration.ofSeconds(3));
+          cluster.create("t", 1);
+          cluster.sleep(Duration.ofSeconds(3));
+          Files.delete(where);
+          Files.move(away, where);
+
+          cluster.sleep(KEEP.multipliedBy(3));
+
+          assertThat(backupsOf("t")).map(Entry::id).contains(ofDropped.id());
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aTableWhoseDropIsUndoneNeedsNoTurnToCopyBeforeItIsRestored(boolean isChosen) {
+    PlainCluster.run(
+        cluster -> {
+          Duration every = Duration.ofHours(1);
+          fill(cluster, "t");
+          fill(cluster, "other");
+          Admin admin = cluster.client.admin();
+          List<String> tables = isChosen ? List.of("t") : List.of();
+          admin.run(setBackupSchedule("site", tables, every, every, where.toString()));
+          cluster.sleep(Duration.ofSeconds(10));
+          admin.run(dropTable("t"));
+          cluster.sleep(Duration.ofSeconds(3));
+          var backups = new ScheduledBackups(place(), "site");
+          assertThat(backups.latest(Optional.empty()).dropped()).hasSize(1);
+          changeAll(cluster, "other");
+          for (int i = 0; i < 4; i++) {
+            admin.submit(createBackup("other", "slow" + i, where.toString()).withCopyRate(1 << 10));
+          }
+          cluster.sleep(Duration.ofSeconds(3));
+
+          admin.run(OperationRequest.undropTable("t"));
+          cluster.sleep(Duration.ofSeconds(5));
+
+          assertThat(backups.latest(Optional.empty()).dropped()).isEmpty();
         });
   }
 

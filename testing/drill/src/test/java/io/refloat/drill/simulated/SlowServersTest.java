@@ -106,8 +106,9 @@ class SlowServersTest {
   void andIsOneIfTheOthersHaveNoRoom() {
     PlainCluster.run(
         cluster -> {
-          growTo(cluster, 5);
+          growTo(cluster, 6);
           Table table = begin(cluster);
+          cluster.client.admin().run(OperationRequest.drainServer("server-6"));
           stutter(cluster, VICTIM, 70, 30);
           cluster.await("it is empty", () -> shardsOn(cluster) == 0);
           // Two servers of 256 MB hold 43,690.
@@ -118,6 +119,9 @@ class SlowServersTest {
 
           cluster.await("all serve", () -> cluster.status().getOfflineShards() == 0);
           table.write(RowChange.of("0").put("f", "q", "v"));
+          assertThat(cluster.client.admin().shards("large"))
+              .as("the drained server has none")
+              .noneMatch(it -> requireNonNull(it.server()).getName().equals("server-6"));
         });
   }
 
