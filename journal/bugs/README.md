@@ -81,6 +81,34 @@ These have the most to teach:
 | SD7 | [A long grace for stragglers outlasts the trouble that called for it](grace-outlasted-the-uneven-disks.md) | open |
 | SD11 | [A fence waited out two faults in a row](fence-waited-out-two-faults.md) | open |
 | SD4, SD5 | [Two seeds of the store's simulation had wrong times](two-seeds-with-wrong-times.md) | fixed in part |
+| LM1, HE2 | [Inherited shards with several files or long keys fill their heir's heap](open-files-are-in-no-budget.md) | open |
+| LM3 | [A large flush note ends the coordinator at every start](flush-note-is-read-in-one-piece.md) | open |
+| TM2, TM3 | [Very many deletes at single timestamps fill a server's heap](deleted-timestamps-fill-the-heap.md) | open |
+| GT2 | [Small appends to large values fill a server's heap](appends-are-admitted-by-their-suffix.md) | open |
+| HB8 | [HBase's API holds a wide row whole if its families were not made in the order of their names](wide-row-is-held-for-its-families-order.md) | open |
+| HE1 | [Old idempotency tokens make a recovery take minutes](old-tokens-slow-a-recovery.md) | open |
+| LM2 | [Clients flood a coordinator that has no room for their watches](full-coordinator-is-flooded-with-watches.md) | open |
+| OR3 | [A client of release 0.0.10 misses a later coordinator](old-client-misses-a-later-coordinator.md) | open |
+| OR4 | [Servers miss a coordinator that is added at cluster version 10](rack-replaced-before-finalizing.md) | open |
+| OR5 | [A new client does not believe a coordinator that no running server lists](new-client-doubts-a-replacement.md) | open |
+| TW2 | [Sound shards wait behind those whose files are lost](sound-shards-wait-behind-lost-ones.md) | open |
+| TW3 | [An order to give up many files unseats one coordinator after another](giving-up-many-files-unseats-coordinators.md) | open |
+| FS4 | [The last 8 MB of full disks refuse a large record of the coordinator](last-megabytes-refuse-the-coordinators-record.md) | open |
+| FS5 | [A member of the catalog cannot restart on a full disk](catalog-member-cannot-rejoin-on-a-full-disk.md) | open |
+| RE1 | [Three of five members of the catalog do not start after a power cut](majority-waits-after-a-power-cut.md) | open |
+| AM1 | [A member of the catalog that cannot store its term never stands again](candidate-that-cannot-store-its-term.md) | open |
+| AM7 | [A member of the catalog can hang as Ratis closes](ratis-can-hang-as-it-closes.md) | open |
+| AM9 | [On old connections, a name's last address is not kept for a day](kept-addresses-lapse-on-old-connections.md) | open |
+| KN9 | [Open shards stop after 30 s without the catalog and two file nodes](open-shards-stop-without-the-catalog.md) | open |
+| KN10 | [Learned addresses are forgotten at a restart](learned-addresses-are-forgotten.md) | open |
+| TL3 | [After a power cut that destroys three disks, no coordinator may take over](three-lost-disks-block-both-fences.md) | open |
+| HB5 | [A check by a filter starves on a busy row](check-by-a-filter-starves.md) | open |
+| HB13 | [A get costs the square of its number of columns](get-costs-the-square-of-its-columns.md) | open |
+| JC1 | [A stack overflow in a blocking call can stop a network loop for good](stack-overflow-stops-a-network-loop.md) | open |
+| JC2 | [Returned values make another table's writes fail as FORGOTTEN](returned-values-cost-other-tables-their-outcomes.md) | open |
+| PB3 | [A connection of HBase's API makes a second client that has learned nothing](second-client-knows-no-coordinator.md) | open |
+| DS7 | [An asynchronous batch of HBase's API outlasts its timeout](asynchronous-batch-outlasts-its-timeout.md) | open |
+| KN8 | [A filter of HBase's that never returns keeps its caller's thread](filter-keeps-its-callers-thread.md) | open |
 
 ## Stated in the manual, and not fixed
 
