@@ -6,7 +6,7 @@ Found by: an independent test of large requests at `4aec7cd4`.
 
 ## How it showed
 
-96 rows in 32 shards each had a value of 9 MB. One batch of 192 appends of a byte ran their server of 512 MB out of memory, in three runs of three. Puts of the same values did not. Two later runs on quieter cores held, so it needs a log that falls behind.
+96 rows in 32 shards each had a value of 9 MB. One batch of 192 appends of a byte ran their server of 512 MB out of memory, in three runs of three. Puts of the same values did not. Two later runs on quieter cores held, and one on a busy machine at version 13 broke again.
 
 ## Cause
 

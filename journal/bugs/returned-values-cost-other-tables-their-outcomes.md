@@ -6,7 +6,7 @@ Found by: an independent test of the Java client at `4aec7cd4`.
 
 ## How it showed
 
-One table of 40 shards had had appends that returned 200 KB each. Thirty clients incremented another table while one of two servers was killed, and 26 to 225 increments ended as `FORGOTTEN`, with an unknown effect. So did all 20 whose answers were lost with a connection amid such appends.
+One table of 40 shards had had appends that returned 200 KB each. Thirty clients incremented another table while one of two servers was killed, and 26 to 225 increments ended as `FORGOTTEN`, with an unknown effect. So did all 20 whose answers were lost with a connection amid such appends. Both have repeated at version 13.
 
 ## Cause
 

@@ -12,6 +12,8 @@ Three file nodes were down, with every file of a table of 1,200 shards. A server
 
 `ShardOpener.loadInTurn` takes one of a few turns in order of arrival, and keeps it while storage retries a read for 15 s. After 30 s `SlowOpenPolicy` takes all of the heir's shards away, and they queue on the next heir in the same way.
 
+An heir now opens files [by their outlines](../decisions/file-outlines.md) and reads none of them, so the same test has since held, in its one run. It takes shards whose outlines are in no checkpoint, as just after their flushes.
+
 ## A cure, not yet tried
 
 Hold a turn only while computing, and let opens that have failed before go last.
