@@ -16,4 +16,4 @@ This is from reading, and not from a heap dump. A change is admitted by its byte
 
 Charge an edit's real size from before it is built until it is durable, and count that in the client's credit.
 
-Test: none yet.
+Test: `CrowdedServerTest` slows the log of a simulated server of 16 MB, which then holds 24 MB of edits. It is expected to fail.

@@ -16,4 +16,4 @@ By reading, `AsyncTable.batch` of 40,000 rows to a cluster that has stopped ends
 
 Fail the parts that have not begun once the deadline has passed, as `BatchPacer` does for the native client.
 
-Test: none yet.
+Test: `SilentClusterTest` finds that the second part is sent after the deadline. It is expected to fail.

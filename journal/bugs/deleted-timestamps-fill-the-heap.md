@@ -18,4 +18,4 @@ After 311,000 such deletes, ten to a change, 32 gets of that row at once did the
 
 Keep the ranges encoded, merge them as the column is passed, and charge what is held. To charge alone would turn the crash into a flush that never fits.
 
-Test: none yet.
+Test: `UnchargedMemoryTest` finds that a flush allocates about 200 bytes for each deleted timestamp, and that a read is charged nothing for small tombstones. Both cases are expected to fail.

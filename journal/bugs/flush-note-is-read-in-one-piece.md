@@ -16,4 +16,4 @@ With no coordinator, a server flushed about 7,000 times in a table of 400 shards
 
 Leave out a range that is the shard's own. Write and read a note one report at a time, and refuse writes before unrecorded reports fill the heap.
 
-Test: none yet.
+Test: `CrowdedServerTest` finds 20 KB of note for each flush in the simulation. It is expected to fail.

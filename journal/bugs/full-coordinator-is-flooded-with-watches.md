@@ -16,4 +16,4 @@ Found by: an independent test of limits at `4aec7cd4`.
 
 Have a full coordinator refuse only the new watches. Let a client drop those of tables that it has not used lately, and never fall back to more calls.
 
-Test: none yet.
+Test: `FullWatchSessionsTest` finds that a full coordinator has ended a session that it had room for, and is expected to fail. It does not show the flood that follows.

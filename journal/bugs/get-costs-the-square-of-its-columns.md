@@ -16,4 +16,4 @@ A get of 10,000 named columns took 2 s, and one of 200,000 took 68 and 112 s, wi
 
 Give `Cells` a method that takes all the columns.
 
-Test: none yet.
+Test: `ManyColumnsTest` compares the bytes that are allocated for each of 200 and of 4,000 columns. It is expected to fail.

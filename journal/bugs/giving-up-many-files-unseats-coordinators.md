@@ -18,4 +18,4 @@ Since [snapshots are kept as manifests](../decisions/snapshots-as-manifests.md),
 
 Use a set, and mark a bounded number of snapshots and shards in each record.
 
-Test: none yet.
+Test: `GivingUpWorkTest` counts 125,000 comparisons for 500 files. It is expected to fail.

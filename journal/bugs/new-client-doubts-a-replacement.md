@@ -16,4 +16,4 @@ With half of its list down, `ClusterChoice.objectionTo` wants a coordinator that
 
 Let a server also vouch for a coordinator that one of its listed ones has named.
 
-Test: none yet.
+Test: `ReplacedCoordinatorTest` shows the refusal in the simulation. It is expected to fail.

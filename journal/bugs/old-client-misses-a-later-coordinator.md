@@ -16,4 +16,4 @@ That client asks only its own list. A standby used to take over for a caller tha
 
 Let a listed standby pass on the calls of a caller that cannot learn, or take over for it.
 
-Test: none yet.
+Test: `ReplacedCoordinatorTest` hides the named coordinators from today's client in the simulation, and its read times out. It is expected to fail.

@@ -16,4 +16,4 @@ Each file carries its shard's whole dedup table, with up to 8 MB of tokens. `Ded
 
 Keep the newest stamp in the file's footer, and take only the horizon from a table that is too old. Count a checkpoint's size in choosing an open's turn.
 
-Test: none yet.
+Test: `UnchargedMemoryTest` finds that an heir rebuilds every token of a month ago. It is expected to fail.

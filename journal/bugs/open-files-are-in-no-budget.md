@@ -18,4 +18,4 @@ With 3,000 shards, keys of 4,000 bytes and about four files each, two of three s
 
 Charge an open for its files, runs and keys, and refuse by bytes. Let a shard's files share its keys.
 
-Test: none yet.
+Test: `WeightOfFilesTest` finds 64 KB of keys in one shard of eight files, and is expected to fail. It shows only the keys, and nothing of what else an open file keeps.

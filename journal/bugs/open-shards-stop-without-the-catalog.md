@@ -16,4 +16,4 @@ It is the price of [the cure of N11](abandoned-log-takes-appends.md). No fence r
 
 Let coordinators renew the lease too.
 
-Test: none yet.
+Test: `AbsentFileNodesTest` reads after 10 s and times out after 35 s, in the simulation. It is expected to fail.

@@ -16,4 +16,4 @@ Every node ran the new build, at version 10. Machine 3 replaced machine 1, and t
 
 Name the coordinators at version 10 too, and keep the old meaning of `without_servers` for older clients.
 
-Test: none yet.
+Test: `ReplacedCoordinatorTest` shows the eviction in the simulation. It is expected to fail.

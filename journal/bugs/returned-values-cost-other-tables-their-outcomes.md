@@ -16,4 +16,4 @@ This is from reading. `DedupBudget.halveLargest` halves each shard at most once,
 
 Shrink all shards to one common level, and drop returned values across the server before any outcome.
 
-Test: none yet.
+Test: `CrowdedServerTest` cuts a simulated client off amid an increment, which ends as `FORGOTTEN`. It is expected to fail.

@@ -16,4 +16,4 @@ A scan's timeout of 60 s is longer than the connection's, so `ClusterLink.client
 
 Use one client, whose handles of tables have their own timeouts.
 
-Test: none yet.
+Test: `SilentClusterTest` finds the second client, and is expected to fail. It replaces no coordinator.

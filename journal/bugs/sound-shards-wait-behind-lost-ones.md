@@ -18,4 +18,4 @@ An heir now opens files [by their outlines](../decisions/file-outlines.md) and r
 
 Hold a turn only while computing, and let opens that have failed before go last.
 
-Test: none yet.
+Test: `CrowdedServerTest` kills a simulated server just after its flushes, and a read of its sound shard times out. It is expected to fail.

@@ -16,4 +16,4 @@ After a power cut no copy is a witness, so a seal needs two copies of every open
 
 Keep each log's spares on its own side. That does not help where three disks hold two copies of each log's segment in use, which is [F3](log-on-two-copies-needs-both.md)'s doubt about a restarted disk. In the simulation at version 13, the loss of just the log's own three disks blocked nothing in eight runs with 6 to 12 file nodes.
 
-Test: none yet.
+Test: `AbsentFileNodesTest` destroys three of five disks, among them two of each log's three, and is expected to fail.

@@ -99,7 +99,7 @@ class LostProcedureLogTest {
         });
   }
 
-  private static List<FileNodeHost> twoOfEachLogsThree(StoreOnFileService store) {
+  static List<FileNodeHost> twoOfEachLogsThree(StoreOnFileService store) {
     List<FileNodeHost> log = holdersOf(store, segmentInUse(store, "procedures/log/"));
     List<FileNodeHost> twin = holdersOf(store, segmentInUse(store, "procedures/twin/"));
     return List.of(
