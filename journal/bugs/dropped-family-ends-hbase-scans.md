@@ -1,0 +1,19 @@
+# A dropped family ends HBase's scans that never named it
+
+Id: HB15. Status: open.
+
+Found by: an independent test of HBase's API at `4aec7cd4`.
+
+## How it showed
+
+A scan of whole rows was open while an empty family was deleted, and failed with an exception that says not to retry. HBase's scanner opens again and finishes.
+
+## Cause
+
+`ScanReader` pins the table with all its families, as the native client does. The manual states that rule only for the native client.
+
+## A cure, not yet tried
+
+Pin only the table, and the families that the scan names.
+
+Test: none yet.
