@@ -18,4 +18,4 @@ Results of over 256 KB go through `RowTransactions`, which reads the values and 
 
 Name all the columns. Their names came in the request, which bounds them.
 
-Test: none yet.
+Test: `ManyRulesTest` looks at what 2,001 appends depend on.

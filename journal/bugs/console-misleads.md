@@ -18,4 +18,4 @@ Found by: an independent test of the console in a browser at `4aec7cd4`, on four
 
 No cure has been tried. The test did not cover TLS and roles, HDFS, full disks, lost files, upgrades or large clusters.
 
-Test: none yet.
+Test: `HttpFailureTest` has WB4. The others have none yet, and most need a browser.

@@ -16,4 +16,4 @@ Release 0.0.10 had backed up to a folder. One backup's folder under `files/` was
 
 A backup needs no mark. Let `begin` mark only a place that it finds empty, and leave the rest to the commands that delete.
 
-Test: none yet.
+Test: `DanglingLinkTest` begins a backup beside such a link.

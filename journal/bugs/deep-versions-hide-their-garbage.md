@@ -16,4 +16,4 @@ Found by: an independent test of deletes, versions and compactions at `4aec7cd4`
 
 Ask the tombstones about the sampled put directly, which takes no walk. Walk only to count versions, and stop once the limit is full.
 
-Test: none yet.
+Test: `DeepAndWideRowsTest` deletes one row of 20,000 versions. It passes with 40 rows of 500.

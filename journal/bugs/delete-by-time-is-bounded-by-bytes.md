@@ -16,4 +16,4 @@ Such a delete writes a tombstone for each column that is at its limit, so that o
 
 If no column keeps a version below the range, one tombstone of the family from time 0 does for all. Otherwise the limit has to be one of bytes.
 
-Test: none yet.
+Test: `DeepAndWideRowsTest` has 2,200 columns with names of 8 KB.

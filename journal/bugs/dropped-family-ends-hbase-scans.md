@@ -16,4 +16,4 @@ A scan of whole rows was open while an empty family was deleted, and failed with
 
 Pin only the table, and the families that the scan names.
 
-Test: none yet.
+Test: `DroppedFamilyTest` drops a family after a scan's first row.

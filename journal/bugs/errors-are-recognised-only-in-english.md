@@ -16,4 +16,4 @@ With `LANGUAGE=de` or `ja`, a call to a closed port did not count as refused. Th
 
 Have the launcher set `LC_ALL=C.UTF-8` and unset `LANGUAGE`. The test would then have to move to the launcher.
 
-Test: none yet.
+Test: `TranslatedErrorsTest` gives `Network.refused` the German text. The quota has no test.

@@ -16,4 +16,4 @@ For its answer, `ReadModifyWrite.append` adds a `readValue` and a `readTimestamp
 
 A flag by which a change returns what it wrote, or a limit that does not count reads.
 
-Test: none yet.
+Test: `ManyRulesTest` has 34,000 appends, and passes with 33,000.

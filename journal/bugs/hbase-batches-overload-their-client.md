@@ -16,4 +16,4 @@ Many threads put long lists through one connection, and 145,763 of 320,000 puts 
 
 Pace all of a connection's batches together, and send what was refused with no effect again until the deadline.
 
-Test: none yet.
+Test: `ClientMemoryTest` gives 40 mutators a put of 8 MB each.

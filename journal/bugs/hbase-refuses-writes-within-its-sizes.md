@@ -16,4 +16,4 @@ A change has at most 100,000 mutations, and `PlannedChange` makes two for each c
 
 Bound a change by its bytes alone. Have a check depend only on the columns that its filter looks at.
 
-Test: none yet.
+Test: `LargeWritesTest` has the put. The increment and the check have no test.

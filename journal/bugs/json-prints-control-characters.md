@@ -16,4 +16,4 @@ Found by: an independent test of the gateway at `4aec7cd4`.
 
 Have it write every control character as `\uNNNN`.
 
-Test: none yet.
+Test: `JsonEscapesTest` prints those three.

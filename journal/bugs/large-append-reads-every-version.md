@@ -16,4 +16,4 @@ A server returns at most 256 KB from a change, so a larger append goes to `RowWr
 
 Read and test only the newest version, and the one that is added to. Better, let a server return a large value without remembering it for retries.
 
-Test: none yet.
+Test: `LargeWritesTest` looks at how many versions such an append asks for.

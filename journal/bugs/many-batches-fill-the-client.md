@@ -16,4 +16,4 @@ No batch ever waits for another. `BatchPacer.Window.reserve` always grants a 4,0
 
 Have both kinds of batch wait their turn for that half.
 
-Test: none yet.
+Test: `CompetingBatchesTest` has a case for writes and one for gets.

@@ -6,7 +6,7 @@ Found by: an independent test of HBase's API at `4aec7cd4`.
 
 ## How it showed
 
-One server was killed while the coordinators were away for 15 s. A mutator's flush outlasted its timeout, and rows on healthy servers waited with it.
+One server was killed while the coordinators were away for 15 s. An `AsyncBufferedMutator` with a timeout of 1 s then answered a put to a healthy server 14 s after its flush.
 
 ## Cause
 

@@ -16,4 +16,4 @@ gRPC's own limit comes before `RequestScreen`, and `RefloatException` takes ever
 
 Check an operation's size in `Admin` before it is sent.
 
-Test: none yet.
+Test: `OversizedOperationTest` submits split keys of just over 64 MB.

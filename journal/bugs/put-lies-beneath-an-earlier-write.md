@@ -19,4 +19,4 @@ Timestamps decide which version is the newest, and not the order of the writes. 
 
 A gateway could refuse tables of microseconds unless it is told otherwise. For the counter, a server would have to stamp a put above the column's newest version. That makes every put read its row, and HBase would answer differently.
 
-Test: none yet.
+Test: `BusyCounterTest` resets a counter that has changed 2,000 times a second, and passes at 500. The case of Google's clients has no test.

@@ -16,4 +16,4 @@ With a bound of 16 GB, a million small changes to a million rows took 54 s. With
 
 Register once for each such future, and keep its live requests in a set.
 
-Test: none yet.
+Test: `CompetingBatchesTest` counts the future's waiters while the second changes of 500 rows are out.

@@ -18,4 +18,4 @@ An export with no newline after its checksum "may have been cut off", though the
 
 Strip a mark and blanks before matching a first or last line. Let a matching checksum stand for the newline.
 
-Test: none yet.
+Test: `SavedExportTest` joins two files with a mark each.

@@ -16,4 +16,4 @@ At most 1,600 gets were awaited at once. Yet 14 s into one shard's outage, every
 
 End reads too when their caller has left.
 
-Test: none yet.
+Test: `ClientMemoryTest` lets 70 gets of 4 MB time out, and then sends a put.

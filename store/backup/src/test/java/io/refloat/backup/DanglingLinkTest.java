@@ -1,0 +1,34 @@
+package io.refloat.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.refloat.environment.ClusterVersion;
+import io.refloat.knownbug.KnownBug;
+import io.refloat.protocol.backup.BackupHeader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A place that is not marked as indexed, in which another backup's files are out of reach. */
+class DanglingLinkTest {
+  @Test
+  @KnownBug(id = "OR7", failsWith = "leads nowhere")
+  void aNewBackupBegins(@TempDir Path place) throws IOException {
+    Path files = Files.createDirectories(place.resolve(BackupId.FILES));
+    Files.createSymbolicLink(files.resolve("a".repeat(32)), place.resolve("unmounted"));
+    var id = new BackupId("monday", "b".repeat(32));
+    BackupHeader header =
+        BackupHeader.newBuilder()
+            .setTable("t")
+            .setClusterVersion(ClusterVersion.NEWEST.number())
+            .build();
+
+    try (BackupRepository repository = new BackupLocation(place.toString()).open()) {
+      repository.begin(id, header);
+
+      assertThat(repository.list()).extracting(BackupRepository.Entry::id).containsExactly(id);
+    }
+  }
+}
