@@ -125,7 +125,9 @@ class CompetingBatchesTest {
                         () -> work.accept(thread), it -> simulation.driver().start("batch", it)))
             .toList();
     simulation.await(
-        "all have ended", ofSeconds(600), () -> ends.stream().allMatch(it -> it.isDone()));
+        "all have ended",
+        Duration.ofMinutes(10),
+        () -> ends.stream().allMatch(CompletableFuture::isDone));
 
     assertThat(ends)
         .filteredOn(CompletableFuture::isCompletedExceptionally)
