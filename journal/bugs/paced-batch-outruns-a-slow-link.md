@@ -6,7 +6,7 @@ Found by: an independent test of the Java client at `4aec7cd4`.
 
 ## How it showed
 
-Eight threads each wrote one batch of rows of 10 KB, with the default options. At 10 Mbit/s about 3,600 of 12,000 changes timed out, most without having left the client. Given 100 at a time, the same rows were all written at the link's full speed.
+Eight threads each wrote one batch of rows of 10 KB, with the default options. At 10 Mbit/s about 3,600 of 12,000 changes timed out, most without having left the client. Given 100 at a time, the same rows were all written at the link's full speed. The default timeout has since risen from 70 to 100 s, and those rows now just fit, in 98 s. At 8 Mbit/s, 2,438 of them still time out.
 
 At 20 Mbit/s thousands were also refused as `OVERLOADED`, by the client's own guess at overload. That guess has since given way to [shedding at the server](../decisions/shedding.md), and one more run of that case wrote all 32,000 changes.
 
