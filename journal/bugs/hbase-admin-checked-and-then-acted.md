@@ -1,6 +1,6 @@
 # HBase's admin checked in the client, and then acted
 
-Ids: HB2 (DS10), HB3, HB9 and HB10. Status: fixed.
+Ids: HB2 (DS10), HB3, HB9 and HB10. Status: fixed, except for [some merges](refused-merge-took-a-neighbour.md).
 
 Found by: an independent test of HBase's API at `4aec7cd4`, and a review of the design.
 
@@ -32,7 +32,7 @@ The same gap let two `disableTable`s both succeed, `restoreSnapshot` replace a t
 | Send the schema's version, and begin again if it has changed | A `deleteTable` after `disableTableAsync` would be judged before the disabling had run |
 | Judge conditions on arrival too, as other refusals are | The same fault |
 | On a rollback, look at the table again to choose the exception | Wrong if it has changed once more |
-| Name the upper shard in each part of a long merge | The parts may get their locks in another order, so one would find its shard merged by the next. Only the first has conditions |
+| Name the upper shard in each part of a long merge | The parts may get their locks in another order, so one would find its shard merged by the next. Only the first names its shards |
 
 A step that remembers its progress stores a new value of its procedure, which would have shed the wrapper. `Procedure.remembering` puts it back.
 
@@ -43,7 +43,7 @@ A call on a table in the wrong state now waits behind that table's other operati
 
 ## What is left
 
-A merge of three or more regions is several operations, so a fault can leave only some of them merged. No row depends on that.
+A merge of three or more regions is several operations, so [it can be done in part](refused-merge-took-a-neighbour.md#what-is-left). No row depends on that.
 
 ## Tests
 

@@ -2,9 +2,7 @@ package io.refloat.hbase.admin;
 
 import com.google.protobuf.ByteString;
 import io.refloat.client.OperationRequest;
-import io.refloat.protocol.admin.Conditions;
 import io.refloat.protocol.admin.Operation;
-import io.refloat.protocol.admin.Operation.Obstacle;
 import io.refloat.protocol.admin.ServerStatus;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -124,26 +122,7 @@ final class RegionCalls {
         throw new MergeRegionException("only neighbouring regions of one table can be merged");
       }
     }
-    // Had another merged the first two meanwhile, they would take a neighbour with them.
-    var unchanged =
-        Conditions.newBuilder()
-            .addShardIds(merged.get(0).getRegionId())
-            .addShardIds(merged.get(1).getRegionId())
-            .build();
-    Submission submission =
-        cluster
-            .on(merged.get(0).getTable())
-            .explaining(Obstacle.UNMET_CONDITION, MergeRegionException::new);
-    List<Submitted> merges = new ArrayList<>();
-    merges.add(submission.submit(table -> withNext(table, merged.get(0)).onlyIf(unchanged)));
-    for (RegionInfo lower : merged.subList(1, merged.size() - 1)) {
-      merges.add(submission.submit(table -> withNext(table, lower)));
-    }
-    return Submitted.allOf(merges);
-  }
-
-  private static OperationRequest withNext(String table, RegionInfo region) {
-    return OperationRequest.mergeShards(table, Regions.startOf(region));
+    return new RegionMerge(cluster, regions, merged).submit();
   }
 
   /** To the server that has the fewest shards, of those that do not have this one. */

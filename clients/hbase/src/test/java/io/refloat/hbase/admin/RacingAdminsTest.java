@@ -13,9 +13,11 @@ import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
 import io.refloat.hbase.HBaseApiCluster;
 import io.refloat.hbase.RefloatConnection;
+import io.refloat.knownbug.KnownBug;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
@@ -38,6 +40,7 @@ import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.apache.hadoop.hbase.exceptions.MergeRegionException;
+import org.apache.hadoop.hbase.util.Bytes;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -177,6 +180,40 @@ class RacingAdminsTest {
     first.get();
     assertThatThrownBy(second::get).hasCauseInstanceOf(MergeRegionException.class);
     assertThat(admin.getRegions(name)).hasSize(3);
+  }
+
+  @Test
+  void norDoThreeThatAnotherHasMerged() throws Exception {
+    assertThat(startsAfterARefusedMerge(0, 3, 0, 3)).containsExactly("", "t");
+  }
+
+  @Test
+  void aMergeChangesNothingIfAnotherHasMergedItsFirstRegionAway() throws Exception {
+    assertThat(startsAfterARefusedMerge(0, 2, 1, 4)).containsExactly("", "m", "t");
+  }
+
+  @Test
+  @KnownBug(id = "VH1", failsWith = "the regions after a refusal")
+  void norIfAnotherHasMergedTwoOfItsThree() throws Exception {
+    assertThat(startsAfterARefusedMerge(0, 2, 0, 3))
+        .as("the regions after a refusal")
+        .containsExactly("", "m", "t");
+  }
+
+  /** One admin merges a range of the regions, and another's merge is queued behind that. */
+  private List<String> startsAfterARefusedMerge(int from, int to, int refusedFrom, int refusedTo)
+      throws Exception {
+    byte[][] names = regionNames();
+    hold();
+    Future<?> first = admin.mergeRegionsAsync(Arrays.copyOfRange(names, from, to), false);
+    Future<?> second =
+        admin.mergeRegionsAsync(Arrays.copyOfRange(names, refusedFrom, refusedTo), false);
+    release();
+
+    first.get();
+    assertThatThrownBy(second::get).hasCauseInstanceOf(MergeRegionException.class);
+    await().atMost(PATIENCE).pollDelay(Duration.ZERO).until(() -> waiting() == 0);
+    return admin.getRegions(name).stream().map(it -> Bytes.toString(it.getStartKey())).toList();
   }
 
   @Test

@@ -4,7 +4,9 @@ import static io.refloat.coordinator.api.OperationParser.require;
 
 import io.refloat.coordinator.operations.Conditional;
 import io.refloat.coordinator.operations.Refusable;
+import io.refloat.protocol.admin.Conditions;
 import io.refloat.protocol.admin.SubmitRequest;
+import java.util.List;
 
 /** Puts a request's conditions around its operation. */
 final class ConditionsParser {
@@ -31,6 +33,12 @@ final class ConditionsParser {
     require(
         request.getConditions().getShardIdsCount() <= MOST_SHARDS,
         "conditions name at most " + MOST_SHARDS + " shards");
+    require(
+        request.hasMergeShards() || !request.getConditions().hasJoint(),
+        "only a merge has a joint");
+    Conditions.Joint joint = request.getConditions().getJoint();
+    List.of(joint.getAt(), joint.getRangeStart(), joint.getRangeEnd())
+        .forEach(OperationParser::key);
     return new Conditional(plain, request.getConditions(), request.getThenEnables());
   }
 }

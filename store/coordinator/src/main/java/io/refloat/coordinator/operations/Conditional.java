@@ -1,8 +1,10 @@
 package io.refloat.coordinator.operations;
 
+import com.google.protobuf.ByteString;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.RowKey;
 import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.Snapshot;
 import io.refloat.coordinator.state.TableSettings;
@@ -17,6 +19,7 @@ import io.refloat.protocol.admin.Conditions;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Runs an operation only if its table meets some conditions. They are judged under the operation's
@@ -65,6 +68,9 @@ public record Conditional(Refusable operation, Conditions conditions, boolean th
     if (table.schema().families().size() < leastFamilies) {
       return Optional.of(subject + "has fewer than " + leastFamilies + " families");
     }
+    if (conditions.hasJoint() && !mergesAt(conditions.getJoint(), state)) {
+      return Optional.of(subject + "has been split or merged around the shards that were named");
+    }
     return conditions.getShardIdsList().stream()
         .filter(
             id ->
@@ -74,6 +80,17 @@ public record Conditional(Refusable operation, Conditions conditions, boolean th
                     .isEmpty())
         .findFirst()
         .map(id -> subject + "has no shard " + id);
+  }
+
+  private boolean mergesAt(Conditions.Joint joint, ClusterState state) {
+    return operation instanceof MergeShards merge
+        && merge.shardAt(state, merge.key()).range().end().equals(keyOf(joint.getAt()))
+        && Stream.of(keyOf(joint.getRangeStart()), keyOf(joint.getRangeEnd()))
+            .allMatch(key -> merge.shardAt(state, key).range().start().equals(key));
+  }
+
+  private static RowKey keyOf(ByteString bytes) {
+    return new RowKey(bytes.toByteArray());
   }
 
   /** For an operation that is not refused. */
