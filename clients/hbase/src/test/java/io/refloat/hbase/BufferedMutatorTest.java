@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.refloat.knownbug.KnownBug;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -16,12 +17,16 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.hadoop.hbase.Cell;
+import org.apache.hadoop.hbase.CellUtil;
+import org.apache.hadoop.hbase.HConstants;
+import org.apache.hadoop.hbase.client.Append;
 import org.apache.hadoop.hbase.client.AsyncBufferedMutator;
 import org.apache.hadoop.hbase.client.BufferedMutator;
 import org.apache.hadoop.hbase.client.BufferedMutatorParams;
 import org.apache.hadoop.hbase.client.Delete;
 import org.apache.hadoop.hbase.client.Get;
 import org.apache.hadoop.hbase.client.Increment;
+import org.apache.hadoop.hbase.client.Mutation;
 import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.client.Result;
 import org.apache.hadoop.hbase.client.RetriesExhaustedWithDetailsException;
@@ -115,6 +120,104 @@ class BufferedMutatorTest {
     table.batch(actions, new Object[actions.size()]);
 
     assertThat(table.exists(new Get(key(1)))).isFalse();
+  }
+
+  @Test
+  void aDeleteHidesAPutBeyondManyAppends() throws Exception {
+    var actions = new ArrayList<Row>(List.of(new Delete(key(1), 20), new Delete(key(2))));
+    for (int i = 0; i < 200; i++) {
+      actions.add(new Append(key(10 + i % 100)).addColumn(F, Q, Q));
+    }
+    actions.add(new Put(key(1)).addColumn(F, Q, 10, Q));
+    actions.add(new Put(key(2)).addColumn(F, Q, 10, Q));
+
+    table.batch(actions, new Object[actions.size()]);
+
+    assertThat(table.exists(List.of(new Get(key(1)), new Get(key(2))))).containsOnly(false);
+    assertThat(table.get(new Get(key(109))).getValue(F, Q)).isEqualTo(Bytes.add(Q, Q));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {20, HConstants.LATEST_TIMESTAMP})
+  void aDeleteHidesTheCellsBeneathItInEveryLaterStepOfItsRow(long time) throws IOException {
+    long future = Long.MAX_VALUE / 2_000;
+    var heard = new ArrayList<Row>();
+    params.listener((failure, from) -> heard.add(failure.getRow(0)));
+    try (BufferedMutator mutator = cluster.connection.getBufferedMutator(params)) {
+      mutator.mutate(new Delete(key(1), time));
+      mutator.mutate(new Delete(key(2)).addFamily(F, time).addColumns(G, Q, time));
+      for (int row = 1; row <= 2; row++) {
+        mutator.mutate(new Increment(key(9)).addColumn(F, Q, 1));
+        mutator.mutate(new Put(key(row)).addColumn(F, F, toBytes("now")));
+        mutator.mutate(new Increment(key(9)).addColumn(F, Q, 1));
+        mutator.mutate(new Put(key(row)).addColumn(F, Q, 10, toBytes("hidden")));
+        mutator.mutate(new Increment(key(row)).addColumn(G, G, 0));
+        mutator.mutate(
+            new Put(key(row))
+                .addColumn(G, Q, 10, toBytes("hidden"))
+                .addColumn(F, G, future, toBytes("later")));
+      }
+      mutator.mutate(new Put(key(1)).addColumn(toBytes("missing"), Q, 10, Q));
+    }
+
+    for (int row = 1; row <= 2; row++) {
+      assertThat(table.get(new Get(key(row)).addFamily(F).addColumn(G, Q)).rawCells())
+          .extracting(cell -> Bytes.toString(CellUtil.cloneValue(cell)))
+          .containsExactly("now", "later");
+    }
+    assertThat(heard).as("the put to a missing family").hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void aRawCopyLosesNoVersionWhereverTheBufferFills(int mutations) throws IOException {
+    try (BufferedMutator mutator =
+        cluster.connection.getBufferedMutator(params.setMaxMutations(mutations))) {
+      for (int i = 0; i < 6; i++) {
+        mutator.mutate(copyWithNewestDeleted(i));
+      }
+    }
+
+    for (int i = 0; i < 6; i++) {
+      assertThatOlderVersionIsLeft(i);
+    }
+  }
+
+  @Test
+  void norDoesOneAtTheEndOfAPartOfALongBatch() throws Exception {
+    var actions =
+        new ArrayList<Row>(Collections.nCopies(8_191, new Put(key(0)).addColumn(F, Q, 1, Q)));
+    actions.addAll(copyWithNewestDeleted(1));
+
+    table.batch(actions, new Object[actions.size()]);
+
+    assertThatOlderVersionIsLeft(1);
+  }
+
+  @Test
+  @KnownBug(id = "AM4", failsWith = "the versions that are left")
+  void norDoesOneThroughTheAsynchronousMutator() throws Exception {
+    try (AsyncBufferedMutator mutator =
+        cluster.async.getBufferedMutatorBuilder(table.getName()).setMaxMutations(1).build()) {
+      for (CompletableFuture<Void> answer : mutator.mutate(copyWithNewestDeleted(1))) {
+        answer.get();
+      }
+    }
+
+    assertThatOlderVersionIsLeft(1);
+  }
+
+  private static List<Mutation> copyWithNewestDeleted(int row) {
+    return List.of(
+        new Put(key(row)).addColumn(F, Q, 5, Q).addColumn(F, Q, 4, Q),
+        new Delete(key(row)).addColumn(F, Q, 5));
+  }
+
+  private void assertThatOlderVersionIsLeft(int row) throws IOException {
+    assertThat(table.get(new Get(key(row))).getColumnCells(F, Q))
+        .extracting(Cell::getTimestamp)
+        .as("the versions that are left")
+        .containsExactly(4L);
   }
 
   @Test

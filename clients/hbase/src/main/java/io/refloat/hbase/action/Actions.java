@@ -3,10 +3,12 @@ package io.refloat.hbase.action;
 import io.refloat.hbase.call.Work;
 import io.refloat.hbase.mapping.Failures;
 import io.refloat.hbase.read.RowRead;
+import io.refloat.hbase.write.DeleteMarkers;
 import io.refloat.hbase.write.RowWrite;
 import java.util.List;
 import org.apache.hadoop.hbase.client.CheckAndMutate;
 import org.apache.hadoop.hbase.client.CheckAndMutateResult;
+import org.apache.hadoop.hbase.client.Delete;
 import org.apache.hadoop.hbase.client.Get;
 import org.apache.hadoop.hbase.client.Mutation;
 import org.apache.hadoop.hbase.client.Result;
@@ -32,6 +34,25 @@ public final class Actions {
             .start(call)
             .thenApply(
                 it -> it.cells().isEmpty() ? Result.EMPTY_RESULT : Result.create(it.cells()));
+  }
+
+  /** The same for puts and deletes, of which {@code markers} are told once they are applied. */
+  static Work<Result> leaving(DeleteMarkers markers, List<Mutation> mutations) {
+    return call -> {
+      List<Delete> deletes =
+          mutations.stream().filter(Delete.class::isInstance).map(Delete.class::cast).toList();
+      var write = new RowWrite(mutations.get(0).getRow(), mutations);
+      if (deletes.stream().anyMatch(DeleteMarkers::isStampedByServer)) {
+        write.tellTime();
+      }
+      return write
+          .start(call)
+          .thenApply(
+              written -> {
+                deletes.forEach(it -> markers.note(it, written.pickedMillis()));
+                return Result.EMPTY_RESULT;
+              });
+    };
   }
 
   public static Work<Result> mutateRow(RowMutations mutations) {

@@ -9,9 +9,7 @@ import io.refloat.hbase.call.Work;
 import io.refloat.hbase.mapping.Failures;
 import io.refloat.hbase.mapping.KeyValues;
 import io.refloat.hbase.write.DeleteMarkers;
-import io.refloat.protocol.Limits;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,11 +17,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
-import org.apache.hadoop.hbase.Cell;
 import org.apache.hadoop.hbase.client.Append;
 import org.apache.hadoop.hbase.client.CheckAndMutate;
-import org.apache.hadoop.hbase.client.CheckAndMutateResult;
 import org.apache.hadoop.hbase.client.Delete;
 import org.apache.hadoop.hbase.client.Increment;
 import org.apache.hadoop.hbase.client.Mutation;
@@ -39,9 +34,6 @@ import org.jspecify.annotations.Nullable;
 public final class BatchRun {
   private static final int ACTIONS_OF_A_PART = 8_192;
   private static final long BYTES_OF_A_PART = 8 << 20;
-
-  /** Half of what a shard remembers for retries. One that needs a forgotten value would fail. */
-  private static final long RETURNED_BYTES_OF_A_PART = 16 << 20;
 
   /** Is told once of each action, unless the call ends first. */
   public interface Outcomes {
@@ -64,10 +56,8 @@ public final class BatchRun {
   private final Map<ByteString, Throwable> stopped = new HashMap<>();
 
   private final AtomicInteger rowsRunning = new AtomicInteger();
+  private final AppendWaves appends;
   private int begun;
-
-  /** Of those that appends have returned, or -1. */
-  private final AtomicLong largestValues = new AtomicLong(-1);
 
   private BatchRun(
       Call call, List<? extends Row> actions, Outcomes outcomes, DeleteMarkers markers) {
@@ -75,6 +65,7 @@ public final class BatchRun {
     this.call = call;
     this.actions = actions;
     this.outcomes = outcomes;
+    appends = new AppendWaves(call);
   }
 
   /** The list must not change. */
@@ -96,14 +87,12 @@ public final class BatchRun {
     Map<ByteString, RowSteps> rows = new LinkedHashMap<>();
     int until = (int) Math.min(actions.size(), (long) begun + ACTIONS_OF_A_PART);
     int deltas = 0;
-    long appendsLeft = appendsOfAPart();
-    for (long bytes = 0; begun < until && bytes < BYTES_OF_A_PART && appendsLeft > 0; begun++) {
+    for (long bytes = 0; (begun < until && bytes < BYTES_OF_A_PART) || mustNotCutHere(); begun++) {
       Row action = actions.get(begun);
       rows.computeIfAbsent(KeyValues.wrap(action.getRow()), it -> new RowSteps())
           .add(begun, markers.applyTo(action), deltas);
       deltas += action instanceof Increment || action instanceof Append ? 1 : 0;
       bytes += bytesOf(action);
-      appendsLeft -= returnsValues(action) ? 1 : 0;
     }
     rowsRunning.set(rows.size());
     if (rows.isEmpty()) {
@@ -114,13 +103,10 @@ public final class BatchRun {
     }
   }
 
-  /** Until one has been answered, each may return as much as any can. */
-  private long appendsOfAPart() {
-    long largest = largestValues.get();
-    return RETURNED_BYTES_OF_A_PART
-        / (largest < 0
-            ? Limits.MAX_RETURNED_BYTES
-            : Math.min(largest + 1, Limits.MAX_RETURNED_BYTES));
+  private boolean mustNotCutHere() {
+    return begun > 0
+        && begun < actions.size()
+        && Cuts.belongTogether(actions.get(begun - 1), actions.get(begun));
   }
 
   /** Most steps are one change, and need no futures but the client's. */
@@ -155,12 +141,18 @@ public final class BatchRun {
   }
 
   private void begin(Running running) {
+    if (AppendWaves.returnsValues(running.step.members().get(0).action())) {
+      appends.send(() -> start(running), (value, failure) -> answered(running, value, failure));
+    } else {
+      Callbacks.whenDone(start(running), (value, failure) -> answered(running, value, failure));
+    }
+  }
+
+  private CompletableFuture<?> start(Running running) {
     Throwable obstacle = stopped.get(running.row);
-    CompletableFuture<?> answer =
-        obstacle == null
-            ? call.start(it -> running.step.work().start(it))
-            : CompletableFuture.failedFuture(obstacle);
-    Callbacks.whenDone(answer, (value, failure) -> answered(running, value, failure));
+    return obstacle == null
+        ? call.start(it -> running.step.work().start(it))
+        : CompletableFuture.failedFuture(obstacle);
   }
 
   /** On any thread. Most rows end here, since a step for each would keep waking the caller. */
@@ -192,18 +184,8 @@ public final class BatchRun {
     for (RowSteps.Placed member : step.members()) {
       if (member.action() instanceof Delete delete) {
         markers.note(delete);
-      } else if (returnsValues(member.action())) {
-        noteValuesOf(
-            answer instanceof CheckAndMutateResult checked ? checked.getResult() : (Result) answer);
       }
       outcomes.succeeded(member.index(), answer);
-    }
-  }
-
-  private void noteValuesOf(@Nullable Result result) {
-    if (result != null && !result.isEmpty()) {
-      long bytes = Arrays.stream(result.rawCells()).mapToLong(Cell::getValueLength).sum();
-      largestValues.accumulateAndGet(bytes, Math::max);
     }
   }
 
@@ -223,16 +205,6 @@ public final class BatchRun {
     return !(failure instanceof RefloatException ours)
         || (ours.code() == RefloatException.Code.INVALID
             && ours.effect() == RefloatException.Effect.NONE);
-  }
-
-  private static boolean returnsValues(Row action) {
-    if (action instanceof CheckAndMutate request) {
-      return returnsValues(request.getAction());
-    }
-    if (action instanceof RowMutations several) {
-      return several.getMutations().stream().anyMatch(BatchRun::returnsValues);
-    }
-    return action instanceof Append append && append.isReturnResults();
   }
 
   private static long bytesOf(Row action) {

@@ -2,6 +2,7 @@ package io.refloat.hbase.action;
 
 import io.refloat.client.RowChange;
 import io.refloat.hbase.call.Work;
+import io.refloat.hbase.write.DeleteMarkers;
 import io.refloat.hbase.write.RowWrite;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -9,6 +10,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.stream.Stream;
+import org.apache.hadoop.hbase.Cell;
 import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.client.Delete;
 import org.apache.hadoop.hbase.client.Get;
@@ -20,24 +23,37 @@ import org.jspecify.annotations.Nullable;
 /**
  * A batch's actions on one row, in the steps that a region would take. It gathers puts and deletes,
  * and applies them at one instant when another kind of write comes to the row, an increment or
- * append to any row, or nothing more. A get does not wait.
+ * append to any row, or nothing more. A get does not wait. A delete hides the cells beneath it in
+ * later steps too.
  */
 final class RowSteps {
   /** An action, and its place in the batch. */
   record Placed(int index, Row action) {}
 
-  /** One action, or several puts and deletes. */
-  record Step(List<Placed> members) {
+  /**
+   * One action, or several puts and deletes.
+   *
+   * @param markers where its deletes are noted, if they may hide a put of a later step
+   */
+  record Step(List<Placed> members, @Nullable DeleteMarkers markers) {
+    Step(List<Placed> members) {
+      this(members, null);
+    }
+
     Work<?> work() {
-      return members.size() == 1
-          ? Actions.any(members.get(0).action())
-          : Actions.together(members.stream().map(it -> (Mutation) it.action()).toList());
+      if (members.size() == 1 && markers == null) {
+        return Actions.any(members.get(0).action());
+      }
+      List<Mutation> mutations = members.stream().map(it -> (Mutation) it.action()).toList();
+      return markers == null ? Actions.together(mutations) : Actions.leaving(markers, mutations);
     }
 
     /** Null unless it is one put or delete that needs no read. */
     @Nullable RowChange asPlainChange() {
       Row action = members.get(0).action();
-      if (members.size() > 1 || !(action instanceof Put || action instanceof Delete)) {
+      if (members.size() > 1
+          || markers != null
+          || !(action instanceof Put || action instanceof Delete)) {
         return null;
       }
       try {
@@ -53,9 +69,23 @@ final class RowSteps {
 
   private int deltasBeforeGathering;
 
+  /** Null until the row has a delete, which most never do. */
+  private @Nullable DeleteMarkers markers;
+
+  /** The index of the last put that follows a delete, and has a timestamp of its own. */
+  private int lastToHide = -1;
+
   /** {@code deltasBefore} counts the batch's increments and appends so far, to whatever rows. */
   void add(int index, Row action, int deltasBefore) {
     var placed = new Placed(index, action);
+    if (markers == null && action instanceof Delete) {
+      markers = new DeleteMarkers();
+      markers.keepOnlyFor(action.getRow());
+    } else if (markers != null
+        && action instanceof Put put
+        && cellsOf(put).anyMatch(RowSteps::isDated)) {
+      lastToHide = index;
+    }
     if (action instanceof Put || action instanceof Delete) {
       if (gathered.isEmpty() || (deltasBefore != deltasBeforeGathering && !isDatedPut(action))) {
         endGathering();
@@ -73,7 +103,19 @@ final class RowSteps {
   /** Nothing may be added once this has been called. */
   @Nullable Step next() {
     endGathering();
-    return steps.poll();
+    Step step = steps.poll();
+    DeleteMarkers applied = markers;
+    if (step == null || applied == null || lastToHide < 0) {
+      return step;
+    }
+    List<Placed> members =
+        step.members().stream()
+            .map(it -> new Placed(it.index(), applied.applyTo(it.action())))
+            .toList();
+    boolean mayHide =
+        members.get(members.size() - 1).index() < lastToHide
+            && members.stream().anyMatch(it -> it.action() instanceof Delete);
+    return new Step(members, mayHide ? applied : null);
   }
 
   /** Whether {@link #next} has given them all. */
@@ -90,12 +132,17 @@ final class RowSteps {
     }
   }
 
-  /** In HBase an earlier delete hides such a put by its timestamps, whatever lies between them. */
+  /** Its timestamps alone say whether a delete hides it, so it needs no step of its own. */
   private static boolean isDatedPut(Row action) {
-    return action instanceof Put put
-        && put.getFamilyCellMap().values().stream()
-            .flatMap(List::stream)
-            .allMatch(cell -> cell.getTimestamp() != HConstants.LATEST_TIMESTAMP);
+    return action instanceof Put put && cellsOf(put).allMatch(RowSteps::isDated);
+  }
+
+  private static Stream<Cell> cellsOf(Put put) {
+    return put.getFamilyCellMap().values().stream().flatMap(List::stream);
+  }
+
+  private static boolean isDated(Cell cell) {
+    return cell.getTimestamp() != HConstants.LATEST_TIMESTAMP;
   }
 
   private void endGathering() {

@@ -97,6 +97,9 @@ public final class RefloatAsyncMutatorBuilder implements AsyncBufferedMutatorBui
   @Override
   public AsyncBufferedMutator build() {
     return new RefloatAsyncMutator(
-        new WriteBuffer(calls, limits), validation, new HashMap<>(attributes), pool);
+        new WriteBuffer(calls, limits, /* mayWaitWhenFull= */ false),
+        validation,
+        new HashMap<>(attributes),
+        pool);
   }
 }

@@ -45,7 +45,8 @@ public final class RefloatBufferedMutator implements BufferedMutator {
             new BufferLimits(
                 or(given.getWriteBufferSize(), limits.bytes()),
                 (int) or(ifOffered(() -> given.getMaxMutations(), -1), limits.mutations()),
-                or(given.getWriteBufferPeriodicFlushTimeoutMs(), limits.millis())));
+                or(given.getWriteBufferPeriodicFlushTimeoutMs(), limits.millis())),
+            /* mayWaitWhenFull= */ true);
     validation =
         new Validation(
             (int) or(given.getMaxKeyValueSize(), Validation.of(link.settings()).maxCellBytes()));

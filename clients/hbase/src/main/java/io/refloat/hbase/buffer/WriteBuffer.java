@@ -2,6 +2,7 @@ package io.refloat.hbase.buffer;
 
 import com.google.common.util.concurrent.MoreExecutors;
 import io.refloat.environment.Callbacks;
+import io.refloat.hbase.action.Cuts;
 import io.refloat.hbase.call.TableCalls;
 import io.refloat.hbase.write.DeleteMarkers;
 import java.io.IOException;
@@ -35,6 +36,9 @@ final class WriteBuffer {
     final CompletableFuture<Boolean> ended = new CompletableFuture<>();
     long bytes;
 
+    /** Its last mutation, if it is full and waits to see the next. */
+    @Nullable Mutation overdue;
+
     /** Those of the batch before, unless the program has flushed since. */
     DeleteMarkers markers;
 
@@ -47,6 +51,7 @@ final class WriteBuffer {
   private final Executor sends = MoreExecutors.newSequentialExecutor(Runnable::run);
 
   private final RowsInDoubt doubts = new RowsInDoubt();
+  private final boolean mayWaitWhenFull;
 
   private volatile TableCalls calls;
   private volatile BufferLimits limits;
@@ -58,7 +63,12 @@ final class WriteBuffer {
   private CompletableFuture<Boolean> allButLastEnded = lastEnded;
   private boolean isClosed;
 
-  WriteBuffer(TableCalls calls, BufferLimits limits) {
+  /**
+   * @param mayWaitWhenFull for one more mutation, to avoid a harmful {@linkplain Cuts cut}. That
+   *     suits only a program that waits for no answer without a flush
+   */
+  WriteBuffer(TableCalls calls, BufferLimits limits, boolean mayWaitWhenFull) {
+    this.mayWaitWhenFull = mayWaitWhenFull;
     this.calls = calls;
     this.limits = limits;
   }
@@ -88,6 +98,9 @@ final class WriteBuffer {
   void add(Mutation mutation, Listener listener) throws DoNotRetryIOException {
     Batch batch;
     boolean isFull;
+    if (mayWaitWhenFull) {
+      sendOverdueUnlessItNeeds(mutation);
+    }
     synchronized (this) {
       if (isClosed) {
         throw new DoNotRetryIOException("the mutator is closed");
@@ -95,7 +108,14 @@ final class WriteBuffer {
       batch = filling;
       batch.entries.add(new Entry(added++, mutation, listener));
       batch.bytes += mutation.heapSize();
-      isFull = batch.bytes >= limits.bytes() || batch.entries.size() == limits.mutations();
+      isFull =
+          batch.overdue != null
+              || batch.bytes >= limits.bytes()
+              || batch.entries.size() == limits.mutations();
+      if (isFull && mayWaitWhenFull && batch.overdue == null && Cuts.mayNeedNext(mutation)) {
+        batch.overdue = mutation;
+        isFull = false;
+      }
       if (batch.entries.size() == 1 && !isFull) {
         sendInTime(batch);
       }
@@ -131,6 +151,17 @@ final class WriteBuffer {
   /** Takes no more, but what it has must still be flushed. */
   synchronized void close() {
     isClosed = true;
+  }
+
+  private void sendOverdueUnlessItNeeds(Mutation next) {
+    Batch batch;
+    synchronized (this) {
+      batch = filling;
+      if (batch.overdue == null || Cuts.belongTogether(batch.overdue, next)) {
+        return;
+      }
+    }
+    send(batch);
   }
 
   private void sendInTime(Batch batch) {

@@ -15,10 +15,10 @@ import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.client.Row;
 
 /**
- * The deletes, with timestamps of their own, of the row at which a stream of writes was last cut
- * into batches. They hide that row's puts after the cut, as they hide those before it. A raw copy
- * of a table depends on that, since it writes a row's markers and then the cells beneath them. Safe
- * to share.
+ * The deletes that one row has had, which hide its later puts as they hide those that were applied
+ * with them. They last over the steps of a batch, and over the place where a stream of writes is
+ * cut into batches. A raw copy of a table depends on that, since it writes a row's markers and then
+ * the cells beneath them. Safe to share.
  */
 public final class DeleteMarkers {
   /** A raw copy needs only the latest, since it comes to a row's columns in order. */
@@ -26,13 +26,13 @@ public final class DeleteMarkers {
 
   /** What a marker covers. It has a time only if it is for one version. */
   private record Scope(Cell.Type type, String family, ByteString qualifier, long time) {
-    static Scope of(Cell.Type type, Cell cell) {
+    static Scope of(Cell.Type type, Cell cell, long time) {
       boolean isOfVersion = type == Cell.Type.Delete || type == Cell.Type.DeleteFamilyVersion;
       return new Scope(
           type,
           KeyValues.familyOf(cell),
           isOfColumn(type) ? KeyValues.qualifierOf(cell) : ByteString.EMPTY,
-          isOfVersion ? cell.getTimestamp() : 0);
+          isOfVersion ? time : 0);
     }
   }
 
@@ -50,6 +50,15 @@ public final class DeleteMarkers {
 
   private byte[] row = {};
 
+  /** Whether any of it lacks a timestamp of its own. */
+  public static boolean isStampedByServer(Delete delete) {
+    return delete.isEmpty()
+        ? delete.getTimestamp() == LATEST_TIMESTAMP
+        : delete.getFamilyCellMap().values().stream()
+            .flatMap(List::stream)
+            .anyMatch(RowEdit::isStampedByServer);
+  }
+
   /** Forgets all, unless they are of this row. */
   public synchronized void keepOnlyFor(byte[] next) {
     if (!Arrays.equals(row, next)) {
@@ -60,18 +69,29 @@ public final class DeleteMarkers {
     }
   }
 
-  /** For one that has been applied. */
-  public synchronized void note(Delete delete) {
+  /** For one that has been applied, at an unknown time. Only its own timestamps count. */
+  public void note(Delete delete) {
+    note(delete, LATEST_TIMESTAMP);
+  }
+
+  /** {@code pickedMillis} is what the server gave to its markers that had no timestamp. */
+  public synchronized void note(Delete delete, long pickedMillis) {
     if (!Arrays.equals(row, delete.getRow())) {
       return;
     }
-    if (delete.isEmpty() && delete.getTimestamp() != LATEST_TIMESTAMP) {
-      ofRow = Math.max(ofRow, delete.getTimestamp());
+    long time = delete.getTimestamp() == LATEST_TIMESTAMP ? pickedMillis : delete.getTimestamp();
+    if (delete.isEmpty() && time != LATEST_TIMESTAMP) {
+      ofRow = Math.max(ofRow, time);
     }
-    delete.getFamilyCellMap().values().stream()
-        .flatMap(List::stream)
-        .filter(marker -> marker.getTimestamp() != LATEST_TIMESTAMP)
-        .forEach(this::note);
+    for (List<Cell> family : delete.getFamilyCellMap().values()) {
+      for (Cell marker : family) {
+        if (marker.getTimestamp() != LATEST_TIMESTAMP) {
+          note(marker, marker.getTimestamp());
+        } else if (pickedMillis != LATEST_TIMESTAMP && marker.getType() != Cell.Type.Delete) {
+          note(marker, pickedMillis);
+        }
+      }
+    }
   }
 
   /** The action, or a copy of a put without the cells that are hidden. */
@@ -85,9 +105,8 @@ public final class DeleteMarkers {
     return left;
   }
 
-  private void note(Cell marker) {
-    markersOf(marker.getType())
-        .merge(Scope.of(marker.getType(), marker), marker.getTimestamp(), Math::max);
+  private void note(Cell marker, long time) {
+    markersOf(marker.getType()).merge(Scope.of(marker.getType(), marker, time), time, Math::max);
     if (ofColumns.size() > MOST_OF_COLUMNS) {
       ofColumns.remove(ofColumns.keySet().iterator().next());
     }
@@ -97,7 +116,8 @@ public final class DeleteMarkers {
     long time = cell.getTimestamp();
     return time <= ofRow
         || TYPES.stream()
-            .anyMatch(type -> time <= markersOf(type).getOrDefault(Scope.of(type, cell), -1L));
+            .anyMatch(
+                type -> time <= markersOf(type).getOrDefault(Scope.of(type, cell, time), -1L));
   }
 
   private Map<Scope, Long> markersOf(Cell.Type type) {

@@ -44,6 +44,11 @@ final class Deletions {
     counts.forEach((column, count) -> newest.merge(column, count, Math::max));
   }
 
+  /** Deletes nothing, but has the change refused if the table lacks the family. */
+  void require(String family) {
+    byTime.add(change -> change.deleteFamily(family, Times.NONE));
+  }
+
   /** They go last, since in HBase a delete hides the puts that it covers, in whatever order. */
   void addTo(RowChange change) {
     newest.forEach(

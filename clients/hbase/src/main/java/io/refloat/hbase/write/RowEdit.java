@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.apache.hadoop.hbase.Cell;
 import org.apache.hadoop.hbase.HConstants;
@@ -17,6 +18,7 @@ import org.apache.hadoop.hbase.client.Increment;
 import org.apache.hadoop.hbase.client.Mutation;
 import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.io.TimeRange;
+import org.apache.hadoop.hbase.util.Bytes;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,8 +112,7 @@ final class RowEdit {
   private void add(Mutation mutation) throws IOException {
     refuseTags(mutation);
     if (mutation instanceof Delete delete) {
-      deletions = deletions == null ? new Deletions() : deletions;
-      deletions.add(delete);
+      deletions().add(delete);
     } else if (mutation instanceof Put) {
       addPuts(mutation);
     } else if (mutation instanceof Append append) {
@@ -123,9 +124,18 @@ final class RowEdit {
     }
   }
 
+  private Deletions deletions() {
+    deletions = deletions == null ? new Deletions() : deletions;
+    return deletions;
+  }
+
+  /** A family whose cells {@link DeleteMarkers} has taken must still exist. */
   private void addPuts(Mutation put) throws IOException {
-    for (List<Cell> family : put.getFamilyCellMap().values()) {
-      for (Cell cell : family) {
+    for (Map.Entry<byte[], List<Cell>> family : put.getFamilyCellMap().entrySet()) {
+      if (family.getValue().isEmpty()) {
+        deletions().require(Bytes.toString(family.getKey()));
+      }
+      for (Cell cell : family.getValue()) {
         if (cell.getType() != Cell.Type.Put) {
           throw Failures.refusal("a cell of type " + cell.getType() + " in a Put");
         }

@@ -1,5 +1,8 @@
 package io.refloat.hbase.write;
 
+import static org.apache.hadoop.hbase.HConstants.LATEST_TIMESTAMP;
+
+import com.google.common.collect.Iterables;
 import io.refloat.client.Cells;
 import io.refloat.client.ColumnTest;
 import io.refloat.client.MissingFamilyException;
@@ -27,15 +30,17 @@ public final class RowWrite {
    * What a write did.
    *
    * @param cells those that its increments and appends return
+   * @param pickedMillis the server's timestamp for it, or the latest possible if nobody asked
    */
-  public record Written(boolean isApplied, List<Cell> cells) {
-    static final Written NOT = new Written(false, List.of());
+  public record Written(boolean isApplied, List<Cell> cells, long pickedMillis) {
+    static final Written NOT = new Written(false, List.of(), LATEST_TIMESTAMP);
   }
 
   private static final Cells ALL_VERSIONS = Cells.NEWEST.inMillis().versions(Integer.MAX_VALUE);
 
   private final RowEdit edit;
   private final @Nullable RowCheck check;
+  private boolean tellsTime;
 
   public RowWrite(byte[] row, List<? extends Mutation> mutations) throws IOException {
     edit = new RowEdit(row, mutations);
@@ -60,9 +65,14 @@ public final class RowWrite {
         : null;
   }
 
+  /** Has it ask for {@link Written#pickedMillis}. */
+  public void tellTime() {
+    tellsTime = true;
+  }
+
   public CompletableFuture<Written> start(Call call) throws IOException {
     if (check == null && edit.isEmpty()) {
-      return CompletableFuture.completedFuture(new Written(true, List.of()));
+      return CompletableFuture.completedFuture(new Written(true, List.of(), LATEST_TIMESTAMP));
     }
     Optional<ColumnTest> test = check == null ? Optional.empty() : check.asTest();
     if (!edit.needsNoRead() || (check != null && test.isEmpty())) {
@@ -71,7 +81,7 @@ public final class RowWrite {
     PlannedChange planned = PlannedChange.byServers(edit);
     test.ifPresent(it -> planned.change().onlyIf(it).notBeforeTestedCell());
     CompletableFuture<Written> written =
-        call.write(planned.change()).thenApply(outcome -> writtenBy(planned, outcome));
+        call.write(changeOf(planned)).thenApply(outcome -> writtenBy(planned, outcome));
     if (check == null && edit.deltas().isEmpty()) {
       return written;
     }
@@ -108,7 +118,7 @@ public final class RowWrite {
     var stored = read.map(Row::cells).orElse(List.of());
     PlannedChange planned = new StoredRow(edit, stored).plan(checked.getAsLong());
     return call.thenStart(
-        call.write(planned.change().onlyIfUnchanged(needed, stored)),
+        call.write(changeOf(planned).onlyIfUnchanged(needed, stored)),
         outcome ->
             outcome.applied()
                 ? CompletableFuture.completedFuture(writtenBy(planned, outcome))
@@ -127,7 +137,15 @@ public final class RowWrite {
     return check == null ? cells : check.column(cells).orElse(ALL_VERSIONS);
   }
 
+  private RowChange changeOf(PlannedChange planned) {
+    return tellsTime ? planned.change().readPickedTime() : planned.change();
+  }
+
   private Written writtenBy(PlannedChange planned, WriteResult outcome) {
-    return outcome.applied() ? new Written(true, planned.cellsOf(outcome, edit)) : Written.NOT;
+    if (!outcome.applied()) {
+      return Written.NOT;
+    }
+    long picked = tellsTime ? Iterables.getLast(outcome.counters()) : LATEST_TIMESTAMP;
+    return new Written(true, planned.cellsOf(outcome, edit), picked);
   }
 }

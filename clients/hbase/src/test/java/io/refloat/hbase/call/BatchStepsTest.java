@@ -5,18 +5,29 @@ import static io.refloat.hbase.HBaseApiCluster.Q;
 import static io.refloat.hbase.HBaseApiCluster.key;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.MoreExecutors;
+import com.google.protobuf.ByteString;
 import io.refloat.client.RefloatClient;
 import io.refloat.hbase.HBaseApiCluster;
 import io.refloat.hbase.action.BatchRun;
+import io.refloat.knownbug.KnownBug;
+import io.refloat.protocol.RowTransport;
+import io.refloat.protocol.data.Change;
+import io.refloat.protocol.data.Get;
+import io.refloat.protocol.data.Got;
+import io.refloat.protocol.data.Outcome;
+import io.refloat.protocol.data.ScanReply;
+import io.refloat.protocol.data.ScanRequest;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.apache.hadoop.hbase.client.Append;
 import org.apache.hadoop.hbase.client.Put;
-import org.apache.hadoop.hbase.client.Table;
 import org.junit.jupiter.api.Test;
 
 /** Each step of a blocking call may have to wake its thread. */
@@ -47,37 +58,67 @@ class BatchStepsTest implements BatchRun.Outcomes {
 
   @Test
   void aBatchHasNoMoreValuesOutThanAShardRemembersForRetries() throws Exception {
-    assertThat(mostAppendsOut(200_000) * 200_000).isLessThan(32 << 20);
+    assertThat(mostAppendsOut(200, row -> 200_000) * 200_000).isLessThan(32 << 20);
   }
 
   @Test
   void smallAppendsStillGoTogether() throws Exception {
-    assertThat(mostAppendsOut(10)).isGreaterThan(100);
+    assertThat(mostAppendsOut(200, row -> 10)).isGreaterThan(100);
   }
 
-  private int mostAppendsOut(int valueBytes) throws Exception {
-    HBaseApiCluster cluster = HBaseApiCluster.shared();
-    Table table = cluster.newTable(1);
-    int rows = 200;
-    table.put(
-        IntStream.range(0, rows)
-            .mapToObj(i -> new Put(key(i)).addColumn(F, Q, new byte[valueBytes]))
-            .toList());
-    var most = new AtomicInteger();
-    List<Append> appends =
-        Lists.transform(
-            IntStream.range(0, rows).boxed().toList(),
-            taken -> {
-              most.accumulateAndGet(taken + 1 - successes.get(), Math::max);
-              return new Append(key(taken)).addColumn(F, Q, Q);
-            });
+  @Test
+  @KnownBug(id = "HB4", failsWith = "bytes of values out")
+  void alsoIfItsLaterValuesAreFarLargerThanItsFirst() throws Exception {
+    assertThat(mostAppendsOut(264, row -> row < 64 ? 10 : 200_000) * 200_000)
+        .as("bytes of values out")
+        .isLessThan(32 << 20);
+  }
 
-    try (var link = new ClusterLink(cluster.settings())) {
-      new TableCalls(link, table.getName()).paced().await(BatchRun.of(appends, this));
+  private int mostAppendsOut(int rows, IntUnaryOperator valueBytes) throws Exception {
+    List<Append> appends =
+        IntStream.range(0, rows).mapToObj(i -> new Append(key(i)).addColumn(F, Q, Q)).toList();
+    var server = new AnsweredByHand();
+    Executor inTurn = MoreExecutors.newSequentialExecutor(Runnable::run);
+
+    try (RefloatClient client = HBaseApiCluster.shared().connectNatively()) {
+      var call = new Call(client.withTransport(server).table("t"), inTurn, Long.MAX_VALUE);
+      var ended = new CompletableFuture<CompletableFuture<Boolean>>();
+      call.takeStep(() -> ended.complete(call.start(BatchRun.of(appends, this))));
+      for (int row = 0; row < rows; row++) {
+        var value = ByteString.copyFrom(new byte[valueBytes.applyAsInt(row)]);
+        server
+            .unanswered
+            .take()
+            .complete(Outcome.newBuilder().addCounters(1).addValues(value).build());
+      }
+      ended.get().get();
     }
 
     assertThat(successes).hasValue(rows);
-    return most.get();
+    return server.most.get();
+  }
+
+  private static final class AnsweredByHand implements RowTransport {
+    final BlockingQueue<CompletableFuture<Outcome>> unanswered = new LinkedBlockingQueue<>();
+    final AtomicInteger most = new AtomicInteger();
+
+    @Override
+    public List<CompletableFuture<Outcome>> write(String table, List<Change> changes) {
+      var answers = changes.stream().map(it -> new CompletableFuture<Outcome>()).toList();
+      most.accumulateAndGet(unanswered.size() + answers.size(), Math::max);
+      unanswered.addAll(answers);
+      return answers;
+    }
+
+    @Override
+    public CompletableFuture<Got> get(String table, Get get) {
+      throw new AssertionError("an append needs no read");
+    }
+
+    @Override
+    public CompletableFuture<ScanReply> scan(String table, ScanRequest scan) {
+      throw new AssertionError("an append needs no scan");
+    }
   }
 
   @Override
