@@ -29,7 +29,7 @@ One more field in the stored conditions, which cluster version 13 is the first t
 
 ## What is left
 
-A merge of three or more regions that fails can have joined some of the regions that it named, and no others. That takes a fault, a split of one of them, or another's merge of its first two. No row depends on it.
+A merge of three or more regions that fails can have joined some of the regions that it named, and no others. That takes a fault, or another's split or merge among them. No row depends on it.
 
 ## Tests
 
