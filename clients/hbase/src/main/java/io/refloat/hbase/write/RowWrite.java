@@ -2,7 +2,6 @@ package io.refloat.hbase.write;
 
 import static org.apache.hadoop.hbase.HConstants.LATEST_TIMESTAMP;
 
-import com.google.common.collect.Iterables;
 import io.refloat.client.Cells;
 import io.refloat.client.ColumnTest;
 import io.refloat.client.MissingFamilyException;
@@ -145,7 +144,8 @@ public final class RowWrite {
     if (!outcome.applied()) {
       return Written.NOT;
     }
-    long picked = tellsTime ? Iterables.getLast(outcome.counters()) : LATEST_TIMESTAMP;
+    List<Long> counters = outcome.counters();
+    long picked = tellsTime ? counters.get(counters.size() - 1) : LATEST_TIMESTAMP;
     return new Written(true, planned.cellsOf(outcome, edit), picked);
   }
 }
