@@ -1,6 +1,6 @@
 // Fails unless the rows of docs/known-issues.md and the tests that are marked @KnownBug, all under the
-// given folder, name the same bugs. The README's list is the first sentence of each row about lost data
-// or wrong answers: this checks that too, or with --write makes it so.
+// given folder, name the same bugs. The README's lists are the first sentence of each row:
+// this checks that too, or with --write makes it so.
 
 static final String PAGE = "docs/known-issues.md";
 static final Pattern ID = Pattern.compile("\\b([A-Z]+\\d+)\\b");
@@ -8,10 +8,10 @@ static final Pattern MARK =
     Pattern.compile("^\\s*@KnownBug\\(.*?\\bid = \"([^\"]*)\"", Pattern.MULTILINE | Pattern.DOTALL);
 static final Pattern ROW = Pattern.compile("^\\| ([^|]+) \\|.*\\| ([^|]+) \\|$", Pattern.MULTILINE);
 static final Pattern TEST_LINK = Pattern.compile("]\\(\\.\\./([^)]+\\.java)\\)");
-static final Pattern WORST = Pattern.compile("\n## Lost data or wrong answers\n(.*?)\n## ", Pattern.DOTALL);
+static final Pattern TABLE = Pattern.compile("\n## ([^\n]+)\n\n((?:\\|[^\n]*\n)+)");
 static final Pattern FIRST_SENTENCE = Pattern.compile("^\\| ([^|]+) \\| (.+?)(?:\\. | \\|)", Pattern.MULTILINE);
 static final Pattern LINK = Pattern.compile("\\[([^]]*)]\\([^)]*\\)");
-static final Pattern SUMMARY = Pattern.compile("(?s)(\n## Known issues\n.*?\n\n)(?:- [^\n]*\n)+");
+static final Pattern SUMMARY = Pattern.compile("(?s)(\n## Known issues\n\n[^\n]*\n).*?(?=\n## )");
 
 /** Says that a test class, by its path from the root, has an expected failure for a bug. */
 record Mark(String id, String test) {}
@@ -44,10 +44,9 @@ void main(String[] arguments) throws IOException {
 }
 
 void summarize(Path root, boolean writes) throws IOException {
-  String rows = all(WORST, Files.readString(root.resolve(PAGE))).getFirst();
   String lines =
-      FIRST_SENTENCE.matcher(LINK.matcher(rows).replaceAll("$1")).results()
-          .map(row -> "- " + row.group(1) + ": " + row.group(2) + ".\n")
+      TABLE.matcher(Files.readString(root.resolve(PAGE))).results()
+          .map(table -> "\n### " + table.group(1) + "\n\n" + firstSentencesOf(table.group(2)))
           .collect(Collectors.joining());
   Path readme = root.resolve("README.md");
   String before = Files.readString(readme);
@@ -59,6 +58,12 @@ void summarize(Path root, boolean writes) throws IOException {
   } else {
     require(after.equals(before), "README.md differs from " + PAGE + "; run this with --write");
   }
+}
+
+String firstSentencesOf(String rows) {
+  return FIRST_SENTENCE.matcher(LINK.matcher(rows).replaceAll("$1")).results()
+      .map(row -> "- " + row.group(1) + ": " + row.group(2) + ".\n")
+      .collect(Collectors.joining());
 }
 
 Set<Mark> marksUnder(Path root) throws IOException {

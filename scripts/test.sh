@@ -17,6 +17,7 @@ readonly ON_REAL_TIME=(drills other-drills commands hbase stored upgrade files h
 
 readonly MODULES=(coordinator procedure shard server client)
 readonly STORE_DRILLS=io/refloat/cli/drill/StoreDrillsTest
+readonly LONGEST_SIMULATIONS=FirstSeedsTest,MiddleSeedsTest,LastSeedsTest,SimulatedRunTest,WideRunTest,FileServiceRunTest
 readonly NOT_FAST='!*Crash*Test,!*ModelTest,!AdmissionTest'
 readonly SIGNS_OF_REAL_TIME='Environment\.system\(\)|System\.nanoTime|Thread\.sleep|Awaitility|@Timeout|ProcessBuilder|Socket\b|GrpcNetwork'
 
@@ -76,7 +77,10 @@ try_release() {
 run_suite() {
   local started=()
   case $1 in
-    simulated) start_computing 50 "$(packages drill)" ;;
+    simulated) # the longest have JVMs of their own, or one might begin last and run alone
+      start_computing 18 "$LONGEST_SIMULATIONS"
+      start_computing 40 "$(packages drill),!${LONGEST_SIMULATIONS//,/,!}"
+      ;;
     modules) start_modules '' ;;
     fast) start_modules ",$NOT_FAST" ;;
     static)

@@ -113,6 +113,27 @@ These have the most to teach:
 | PB3 | [A connection of HBase's API makes a second client that has learned nothing](second-client-knows-no-coordinator.md) | open |
 | DS7 | [An asynchronous batch of HBase's API outlasts its timeout](asynchronous-batch-outlasts-its-timeout.md) | open |
 | KN8 | [A filter of HBase's that never returns keeps its caller's thread](filter-keeps-its-callers-thread.md) | open |
+| KN3 | [An acknowledged put can lie beneath an earlier write](put-lies-beneath-an-earlier-write.md) | open |
+| KN4 | [A proxy can hide Google's adapter for HBase](proxy-hides-the-hbase-adapter.md) | open |
+| JC3 | [A paced batch outruns a slow link](paced-batch-outruns-a-slow-link.md) | open |
+| JC5 | [A batch whose rows come twice takes quadratic time](repeated-rows-make-a-batch-quadratic.md) | open |
+| HB16 | [A mutator's timeout starts late](mutators-timeout-starts-late.md) | open |
+| JC4 | [Many blocking batches fill the client's memory](many-batches-fill-the-client.md) | open |
+| HB6 | [Gets that have timed out fill the client](timed-out-gets-fill-the-client.md) | open |
+| HB7 | [HBase's batches from many threads overload their own client](hbase-batches-overload-their-client.md) | open |
+| HB14 | [HBase's API refuses writes that are within the stated sizes](hbase-refuses-writes-within-its-sizes.md) | open |
+| PB4 | [An append to a large value reads every version](large-append-reads-every-version.md) | open |
+| HB15 | [A dropped family ends HBase's scans that never named it](dropped-family-ends-hbase-scans.md) | open |
+| GT6 | [A gateway takes a third of Bigtable's limit on rules](gateway-takes-a-third-of-the-rules.md) | open |
+| GT7 | [Appends through a gateway depend on columns that they do not name](appends-depend-on-whole-families.md) | open |
+| CE4 | [Deleted versions of deep columns keep their space](deep-versions-hide-their-garbage.md) | open |
+| CE7 | [A delete by time reaches fewer columns than the manual says](delete-by-time-is-bounded-by-bytes.md) | open |
+| OR7 | [One backup's dangling link stops new backups](dangling-link-stops-new-backups.md) | open |
+| AM8 | [The system's errors are recognised only in English](errors-are-recognised-only-in-english.md) | open |
+| LM5 | [An operation that is too large passes for overload](oversized-operation-passes-for-overload.md) | open |
+| PB6 | [An export that an editor has saved is refused](saved-export-is-refused.md) | open |
+| GT8 | [An attribute's control characters reach the terminal](json-prints-control-characters.md) | open |
+| WB1 to WB9 | [The console misleads in nine ways](console-misleads.md) | open |
 
 ## Stated in the manual, and not fixed
 
