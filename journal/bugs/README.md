@@ -85,6 +85,55 @@ These have the most to teach:
 | SD7 | [A long grace for stragglers outlasts the trouble that called for it](grace-outlasted-the-uneven-disks.md) | open |
 | SD11 | [A fence waited out two faults in a row](fence-waited-out-two-faults.md) | open |
 | SD4, SD5 | [Two seeds of the store's simulation had wrong times](two-seeds-with-wrong-times.md) | fixed in part |
+| LM1, HE2 | [Inherited shards with several files or long keys fill their heir's heap](open-files-are-in-no-budget.md) | open |
+| LM3 | [A large flush note ends the coordinator at every start](flush-note-is-read-in-one-piece.md) | open |
+| TM2, TM3 | [Very many deletes at single timestamps fill a server's heap](deleted-timestamps-fill-the-heap.md) | open |
+| GT2 | [Small appends to large values fill a server's heap](appends-are-admitted-by-their-suffix.md) | open |
+| HB8 | [HBase's API holds a wide row whole if its families were not made in the order of their names](wide-row-is-held-for-its-families-order.md) | open |
+| HE1 | [Old idempotency tokens make a recovery take minutes](old-tokens-slow-a-recovery.md) | open |
+| LM2 | [Clients flood a coordinator that has no room for their watches](full-coordinator-is-flooded-with-watches.md) | open |
+| OR3 | [A client of release 0.0.10 misses a later coordinator](old-client-misses-a-later-coordinator.md) | open |
+| OR4 | [Servers miss a coordinator that is added at cluster version 10](rack-replaced-before-finalizing.md) | open |
+| OR5 | [A new client does not believe a coordinator that no running server lists](new-client-doubts-a-replacement.md) | open |
+| TW2 | [Sound shards wait behind those whose files are lost](sound-shards-wait-behind-lost-ones.md) | open |
+| TW3 | [An order to give up many files unseats one coordinator after another](giving-up-many-files-unseats-coordinators.md) | open |
+| FS4 | [The last 8 MB of full disks refuse a large record of the coordinator](last-megabytes-refuse-the-coordinators-record.md) | open |
+| FS5 | [A member of the catalog cannot restart on a full disk](catalog-member-cannot-rejoin-on-a-full-disk.md) | open |
+| RE1 | [Three of five members of the catalog do not start after a power cut](majority-waits-after-a-power-cut.md) | open |
+| AM1 | [A member of the catalog that cannot store its term never stands again](candidate-that-cannot-store-its-term.md) | open |
+| AM7 | [A member of the catalog can hang as Ratis closes](ratis-can-hang-as-it-closes.md) | open |
+| AM9 | [On old connections, a name's last address is not kept for a day](kept-addresses-lapse-on-old-connections.md) | open |
+| KN9 | [Open shards stop after 30 s without the catalog and two file nodes](open-shards-stop-without-the-catalog.md) | open |
+| KN10 | [Learned addresses are forgotten at a restart](learned-addresses-are-forgotten.md) | open |
+| TL3 | [After a power cut that destroys three disks, no coordinator may take over](three-lost-disks-block-both-fences.md) | open |
+| HB5 | [A check by a filter starves on a busy row](check-by-a-filter-starves.md) | open |
+| HB13 | [A get costs the square of its number of columns](get-costs-the-square-of-its-columns.md) | open |
+| JC1 | [A stack overflow in a blocking call can stop a network loop for good](stack-overflow-stops-a-network-loop.md) | open |
+| JC2 | [Returned values make another table's writes fail as FORGOTTEN](returned-values-cost-other-tables-their-outcomes.md) | open |
+| PB3 | [A connection of HBase's API makes a second client that has learned nothing](second-client-knows-no-coordinator.md) | open |
+| DS7 | [An asynchronous batch of HBase's API outlasts its timeout](asynchronous-batch-outlasts-its-timeout.md) | open |
+| KN8 | [A filter of HBase's that never returns keeps its caller's thread](filter-keeps-its-callers-thread.md) | open |
+| KN3 | [An acknowledged put can lie beneath an earlier write](put-lies-beneath-an-earlier-write.md) | open |
+| KN4 | [A proxy can hide Google's adapter for HBase](proxy-hides-the-hbase-adapter.md) | open |
+| JC3 | [A paced batch outruns a slow link](paced-batch-outruns-a-slow-link.md) | open |
+| JC5 | [A batch whose rows come twice takes quadratic time](repeated-rows-make-a-batch-quadratic.md) | open |
+| HB16 | [A mutator's timeout starts late](mutators-timeout-starts-late.md) | open |
+| JC4 | [Many blocking batches fill the client's memory](many-batches-fill-the-client.md) | open |
+| HB6 | [Gets that have timed out fill the client](timed-out-gets-fill-the-client.md) | open |
+| HB7 | [HBase's batches from many threads overload their own client](hbase-batches-overload-their-client.md) | open |
+| HB14 | [HBase's API refuses writes that are within the stated sizes](hbase-refuses-writes-within-its-sizes.md) | open |
+| PB4 | [An append to a large value reads every version](large-append-reads-every-version.md) | open |
+| HB15 | [A dropped family ends HBase's scans that never named it](dropped-family-ends-hbase-scans.md) | open |
+| GT6 | [A gateway takes a third of Bigtable's limit on rules](gateway-takes-a-third-of-the-rules.md) | open |
+| GT7 | [Appends through a gateway depend on columns that they do not name](appends-depend-on-whole-families.md) | open |
+| CE4 | [Deleted versions of deep columns keep their space](deep-versions-hide-their-garbage.md) | open |
+| CE7 | [A delete by time reaches fewer columns than the manual says](delete-by-time-is-bounded-by-bytes.md) | open |
+| OR7 | [One backup's dangling link stops new backups](dangling-link-stops-new-backups.md) | open |
+| AM8 | [The system's errors are recognised only in English](errors-are-recognised-only-in-english.md) | open |
+| LM5 | [An operation that is too large passes for overload](oversized-operation-passes-for-overload.md) | open |
+| PB6 | [An export that an editor has saved is refused](saved-export-is-refused.md) | open |
+| GT8 | [An attribute's control characters reach the terminal](json-prints-control-characters.md) | open |
+| WB1 to WB9 | [The console misleads in nine ways](console-misleads.md) | open |
 
 ## Stated in the manual, and not fixed
 
@@ -125,11 +174,12 @@ These have the most to teach:
 | GT1, GT5 | [A reader ended servers by asking for cuts, and saw deleted keys](cuts-ended-servers.md) | fixed |
 | LM4, CI6, DS6, N42 | [A large write was refused until it timed out](large-writes-had-no-queue.md) | fixed |
 | NL4 | [One caller on several machines kept all others out of a gateway](one-name-filled-a-gateway.md) | fixed |
-| CO17, CO18, CO16, BP1 | [After a takeover on full disks, a drop made no room](takeover-kept-disks-full.md) | fixed |
+| CO17, CO18, CO16, BP1 | [After a takeover on full disks, a drop made no room](takeover-kept-disks-full.md) | CO17 is now the rule: a plain drop keeps its undo, and makes no room |
 | NL1 | [An owner's snapshots passed its limit on space without bound](snapshots-passed-a-limit-on-space.md) | fixed |
 | NL2 | [Through a gateway, one caller's overload was refused to the others](one-callers-ration-hit-the-others.md) | fixed |
-| NO1, NO2 | [A schedule of chosen tables deleted, or did not restore, a needed backup](schedule-deleted-what-was-needed.md#two-more-ways-with---table-no1-no2) | fixed |
-| NC1, NC2 | [Drained servers got orphans while a slow one stayed empty](drained-servers-came-before-a-slow-one.md) | fixed |
+| NO1, NO2, VS1, VS2, VS6 | [A schedule of chosen tables deleted, or did not restore, a needed backup](schedule-deleted-what-was-needed.md#two-more-ways-with---table-no1-no2) | fixed |
+| | [Repair remembered copies that were gone](repair-remembered-deleted-copies.md) | fixed |
+| NC1, NC2, VS5 | [Drained servers got orphans while a slow one stayed empty](drained-servers-came-before-a-slow-one.md) | fixed |
 | PB2, HB11, AM5, VH2 | [A job skipped shards that changed while it was planned](spark-skipped-changing-shards.md) | fixed |
 | PB1, AM2, VH4 | [A copy from HBase was compared with itself](copy-compared-refloat-with-itself.md) | fixed |
 | PB5 | [Imported cells had expired on arrival](imported-cells-expired-at-once.md) | fixed |
