@@ -58,12 +58,13 @@ public final class SpaceLimits {
   }
 
   public void changed(ClusterChange change) {
-    if (change instanceof ClusterChange.RulesRecorded) {
+    // Servers go by name, and so refuse a dropped table's successor until it is judged anew.
+    if (change instanceof ClusterChange.RulesRecorded
+        || change instanceof ClusterChange.TableRemoved) {
       dueNanos = term.nanos();
       snapshots.outdate();
     } else if (change instanceof ClusterChange.SnapshotDeleted
-        || change instanceof ClusterChange.SnapshotRestored
-        || change instanceof ClusterChange.TableRemoved) {
+        || change instanceof ClusterChange.SnapshotRestored) {
       snapshots.outdate();
     }
   }

@@ -134,7 +134,7 @@ public final class WriteHandler {
           }
           Refusal noRoom =
               SpaceCheck.refusalOf(
-                  sent, upkeep.space(), limits.refusalIfFull(here.hosted().table()));
+                  sent, upkeep.space(), limits.refusalIfFull(here.hosted().schema().tableName()));
           Refusal overload = noRoom != null ? noRoom : overloadOf(here.hosted());
           if (overload != null) {
             yield refusing(overload);

@@ -8,10 +8,10 @@ import io.refloat.protocol.tenants.RateLevel;
 import io.refloat.protocol.tenants.RateLevels;
 import io.refloat.protocol.tenants.RateUse;
 import io.refloat.protocol.tenants.RateUses;
-import io.refloat.protocol.tenants.SpaceLimit;
 import io.refloat.protocol.tenants.TenantRules;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +23,7 @@ public final class TenantLimits {
 
   // Replaced whole, and never changed.
   private volatile Map<String, LimitedCaller> callers = Map.of();
-  private volatile Map<Long, Refusal> fullTables = Map.of();
+  private volatile FullTables fullTables = new FullTables(List.of());
 
   // Guarded by this.
   private Map<Key, RateBucket> buckets = Map.of();
@@ -42,9 +42,8 @@ public final class TenantLimits {
   }
 
   /** What a change that adds to the table is told, or null if it has room. */
-  public @Nullable Refusal refusalIfFull(long table) {
-    Map<Long, Refusal> full = fullTables;
-    return full.isEmpty() ? null : full.get(table);
+  public @Nullable Refusal refusalIfFull(String table) {
+    return fullTables.refusalOf(table);
   }
 
   /** A bucket outlives the changes of its limit, and of all others. */
@@ -63,16 +62,9 @@ public final class TenantLimits {
       byName.put(
           limit.getCaller(), new LimitedCaller(limit, kept.get(written), kept.get(examined)));
     }
-    var full = new HashMap<Long, Refusal>();
-    for (SpaceLimit space : rules.getSpacesList()) {
-      if (space.getFullTablesCount() > 0) {
-        Refusal refusal = refusalFor(space);
-        space.getFullTablesList().forEach(table -> full.put(table, refusal));
-      }
-    }
     buckets = kept;
     callers = byName;
-    fullTables = full;
+    fullTables = new FullTables(rules.getSpacesList());
   }
 
   /** Whether there is any limit on a rate. */
@@ -129,15 +121,5 @@ public final class TenantLimits {
 
   private static int millis(long nanos) {
     return Math.clamp(nanos / 1_000_000, 1, Integer.MAX_VALUE);
-  }
-
-  private static Refusal refusalFor(SpaceLimit space) {
-    return Refusal.newBuilder()
-        .setReason(Refusal.Reason.STORAGE_FULL)
-        .setLimit(Refusal.Limit.SPACE)
-        .setMessage(
-            "table '%s' is at its limit of %d bytes, and takes only deletes: see 'refloat limit list'"
-                .formatted(space.getTable(), space.getBytes()))
-        .build();
   }
 }

@@ -38,6 +38,8 @@ import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TenantLimitsTest {
   private static final int VALUE_BYTES = 2_000;
@@ -175,6 +177,33 @@ class TenantLimitsTest {
           run(cluster, compactTable("t"));
           awaitFull(cluster, false);
           write(table, 1);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aNewTableUnderALimitThatIsReachedTakesNoWrite(boolean bySnapshotsAlone) {
+    PlainCluster.run(
+        cluster -> {
+          var admin = cluster.client.admin();
+          write(cluster.create("a.first", 1), 100);
+          if (bySnapshotsAlone) {
+            run(cluster, createSnapshot("a.first", "s"));
+            run(cluster, dropTable("a.first").purging());
+          }
+          run(cluster, LimitChange.space("a.*", 100_000));
+          cluster.sleep(Duration.ofSeconds(15));
+
+          for (int i = 0; i < 5; i++) {
+            Table table = cluster.create("a." + i, 1);
+            assertRefused(() -> table.write(change()), Code.STORAGE_FULL, "'a.*' is at its limit");
+            admin.run(dropTable("a." + i).purging());
+          }
+          write(cluster.create("b", 1), 1);
+
+          run(cluster, bySnapshotsAlone ? deleteSnapshot("s") : dropTable("a.first").purging());
+          cluster.sleep(TO_HOLD);
+          write(cluster.create("a.last", 1), 1);
         });
   }
 
