@@ -21,7 +21,7 @@ A writer may say that so many bytes of its file can have the whole reserve, but 
 | a compaction for garbage, or of all files | those of the inputs to which this shard has the only references | It frees more than it takes |
 | the first flush after rows were cleared | those of the cleared files that nothing outside the table keeps | Likewise, once the siblings have flushed too |
 | a flush that a drop, truncation, range delete or close waits for | all | The deletion frees it, or it lets a log go. A close that fails gets its server evicted, and the recovery needs more room still |
-| any flush, while little is unflushed and that keeps over twice as much log | all | [It lets that log go](../bugs/purge-freed-nothing.md) |
+| any flush, while all that is unflushed would fit, and keeps over twice as much log | all | [It lets that log go](../bugs/purge-freed-nothing.md) |
 
 On full disks a server runs one compaction at a time, at full speed, and looks for garbage before it merges by size. On exhausted ones it merges nothing by size.
 The reserve's cap rose from 512 MB to 2 GB, so that a shard of the default 1 GiB fits. Servers still shorten their logs from 4 GB free, which is what [went wrong](storage-full-disks.md#two-wrong-guesses) when 2 GB was first tried.

@@ -62,6 +62,7 @@ final class HdfsSpace implements AutoCloseable {
   private final Thread thread;
   private volatile StorageSpace space = StorageSpace.AMPLE;
   private volatile long roomBytes = Long.MAX_VALUE;
+  private volatile long roomWithReserveBytes = Long.MAX_VALUE;
 
   // Only for that thread.
   private Optional<Room> listed = Optional.empty();
@@ -99,6 +100,11 @@ final class HdfsSpace implements AutoCloseable {
   /** For files, with as many copies as they will get. */
   long roomBytes() {
     return roomBytes;
+  }
+
+  /** The same with the reserve, but for a quarter that stays for the next blocks of logs. */
+  long roomWithReserveBytes() {
+    return roomWithReserveBytes;
   }
 
   StorageSpace get() {
@@ -260,6 +266,12 @@ final class HdfsSpace implements AutoCloseable {
     }
   }
 
+  private long bytesAbove(Room room, long kept) {
+    return room.capacity == 0
+        ? Long.MAX_VALUE
+        : (long) (Math.max(room.remaining - kept, 0) / copies);
+  }
+
   private void ask() {
     try {
       FsStatus status = client.getDiskStatus();
@@ -271,10 +283,8 @@ final class HdfsSpace implements AutoCloseable {
         log.warn("Shared storage is now {}", now.level());
       }
       space = now;
-      roomBytes =
-          room.capacity == 0
-              ? Long.MAX_VALUE
-              : (long) (Math.max(room.remaining - room.reserve(), 0) / copies);
+      roomBytes = bytesAbove(room, room.reserve());
+      roomWithReserveBytes = bytesAbove(room, room.reserve() / 4);
     } catch (IOException e) {
       // The last answer stands. Callers that need the NameNode find out for themselves.
     }

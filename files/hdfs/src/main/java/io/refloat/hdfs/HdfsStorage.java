@@ -123,6 +123,11 @@ public final class HdfsStorage implements SharedStorage {
   }
 
   @Override
+  public long measureRoomWithReserve() {
+    return space.roomWithReserveBytes();
+  }
+
+  @Override
   public StorageSpace space() {
     return space.get();
   }

@@ -49,6 +49,11 @@ public interface SharedStorage extends AutoCloseable {
     return Long.MAX_VALUE;
   }
 
+  /** The same for files that make room, and so may use the reserve. It may block. */
+  default long measureRoomWithReserve() {
+    return measureRoom();
+  }
+
   /** Begins a file, which nobody can see until {@link FileWriter#commit}. */
   FileWriter createFile(StoragePath path);
 

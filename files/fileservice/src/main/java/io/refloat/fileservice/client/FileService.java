@@ -143,6 +143,11 @@ public final class FileService implements SharedStorage {
   }
 
   @Override
+  public long measureRoomWithReserve() {
+    return new RoomSurvey(nodes).measureWithReserve();
+  }
+
+  @Override
   public StorageSpace space() {
     return nodes.freeSpace().space();
   }

@@ -5,17 +5,30 @@ import static io.refloat.fileservice.client.CopyPlacement.MIN_COPIES;
 
 import com.google.common.primitives.Longs;
 import io.refloat.protocol.files.CopiesGrpc;
+import io.refloat.protocol.files.RoomReply;
 import io.refloat.protocol.files.RoomRequest;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToDoubleFunction;
 
 /** Asks the working file nodes how much more they can take. The catalog knows only who is full. */
 record RoomSurvey(NodeDirectory nodes) {
+  /** A node that does not say may have any room. */
   long measure() {
+    return measure(RoomReply::getBytes, Double.POSITIVE_INFINITY);
+  }
+
+  /** Nothing is staked on the reserve of a node that does not say. */
+  long measureWithReserve() {
+    return measure(RoomReply::getWithReserve, 0);
+  }
+
+  private long measure(ToDoubleFunction<RoomReply> roomIn, double ifSilent) {
     List<FileNodeInfo> working = nodes.all().stream().filter(FileNodeInfo::isWorking).toList();
-    List<CompletableFuture<Double>> answers = working.stream().map(this::ask).toList();
+    List<CompletableFuture<Double>> answers =
+        working.stream().map(it -> ask(it, roomIn, ifSilent)).toList();
     List<Double> rooms = answers.stream().map(CompletableFuture::join).toList();
     var racks = new HashMap<String, Double>();
     var zones = new HashMap<String, Double>();
@@ -60,11 +73,11 @@ record RoomSurvey(NodeDirectory nodes) {
     return rooms.stream().sorted().toList().get(Math.max(rooms.size() - MIN_COPIES, 0)).longValue();
   }
 
-  /** A node that does not say may have any room. */
-  private CompletableFuture<Double> ask(FileNodeInfo node) {
+  private CompletableFuture<Double> ask(
+      FileNodeInfo node, ToDoubleFunction<RoomReply> roomIn, double ifSilent) {
     var request = RoomRequest.newBuilder().setNode(node.name()).build();
     return nodes
         .call(node, CopiesGrpc.getRoomMethod(), request, nodes.timeouts().call())
-        .handle((reply, _) -> reply == null ? Double.POSITIVE_INFINITY : (double) reply.getBytes());
+        .handle((reply, _) -> reply == null ? ifSilent : roomIn.applyAsDouble(reply));
   }
 }

@@ -151,7 +151,10 @@ final class CopiesService implements AutoCloseable {
         RoomRequest::getNode,
         _ ->
             CompletableFuture.completedFuture(
-                RoomReply.newBuilder().setBytes(disk.roomBytes()).build()));
+                RoomReply.newBuilder()
+                    .setBytes(disk.roomBytes())
+                    .setWithReserve(disk.roomWithReserveBytes())
+                    .build()));
     add(routes, CopiesGrpc.getFollowMethod(), FollowRequest::getNode, this::follow);
     add(routes, CopiesGrpc.getFetchMethod(), FetchRequest::getNode, this::beginFetch);
     add(

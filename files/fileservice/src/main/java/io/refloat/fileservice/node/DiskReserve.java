@@ -96,6 +96,11 @@ final class DiskReserve implements Disk, AutoCloseable {
     return Math.max(space.freeBytes() - DiskSpace.reserveOf(space.totalBytes()), 0);
   }
 
+  /** The same for files that make room, which may have nearly all of the reserve. */
+  long roomWithReserveBytes() {
+    return Math.max(last.space.freeBytes() - KEPT_FOR_SMALL_APPENDS, 0);
+  }
+
   /** As last measured. */
   boolean isFull() {
     return last.room.compareTo(DiskSpace.FULL) >= 0;

@@ -63,6 +63,10 @@ final class Capacity {
     return Math.max(free() - reserve(), 0);
   }
 
+  synchronized long roomWithReserve() {
+    return Math.max(free(), 0);
+  }
+
   private long free() {
     return total - used - takenByOthers;
   }

@@ -135,6 +135,11 @@ public final class MemoryStorage implements SharedStorage {
   }
 
   @Override
+  public long measureRoomWithReserve() {
+    return contents.capacity().roomWithReserve();
+  }
+
+  @Override
   public StorageSpace space() {
     return contents.capacity().space();
   }

@@ -89,6 +89,7 @@ public final class MaintenanceScheduler {
   private final RequestScheduler scheduler;
   private final BackgroundJobs flushes;
   private final FlushQueue queue;
+  private final ReserveGauge reserve;
   private final CompactionScheduler compactions;
   private final DedupBudget retryBudget;
   private volatile long neededLogOffset;
@@ -125,6 +126,7 @@ public final class MaintenanceScheduler {
         new BackgroundJobs(
             "flush", AFTER_FAILED_FLUSH, lifetime, this::flushEnded, counters.flushes());
     queue = new FlushQueue(flushes);
+    reserve = new ReserveGauge(storage, lifetime);
     compactions = new CompactionScheduler(host, counters.compactions());
     lifetime.startDedicated("upkeep", this::lookUntilOver);
     lifetime.start(
@@ -268,8 +270,9 @@ public final class MaintenanceScheduler {
   }
 
   /**
-   * Whether little is unflushed on full disks, and keeps far more of the log or its checkpoints, as
-   * after another table's purge. Flushes that could not all fit would free nothing.
+   * Whether what is unflushed on full disks keeps far more of the log or its checkpoints, as after
+   * another table's purge. Flushes that could not all fit would free nothing. Files can be a little
+   * larger than their edits.
    */
   private boolean flushingAllMakesRoom(List<ShardSample> sights) {
     StorageSpace space = space();
@@ -279,7 +282,8 @@ public final class MaintenanceScheduler {
     long end = host.log().end().offset();
     long kept = end - sights.stream().mapToLong(ShardSample::pinsLogOffset).reduce(end, Math::min);
     long unflushed = sights.stream().mapToLong(it -> it.hosted().ledger().unwrittenBytes()).sum();
-    return unflushed <= space.unflushedBytes() && kept > 2 * unflushed;
+    return kept > 2 * unflushed
+        && (unflushed <= space.unflushedBytes() || unflushed + unflushed / 8 <= reserve.bytes());
   }
 
   /** Only once a threshold has been passed, since an idle server looks just as often. */

@@ -73,22 +73,33 @@ class MakingRoomTest extends SnapshotTestCase {
   /** The small table has more than exhausted disks let it flush, and keeps the other's log. */
   @Test
   void soDoesAPurgeBesideASmallTableThatIsNotFlushed() {
+    assertAPurgeMakesRoomBesideRowsOf(MB / 10);
+  }
+
+  /** Storage would have let the server leave only 2 MB unflushed, had the disks filled slowly. */
+  @Test
+  void andBesideOneWhoseFlushTakesMostOfWhatIsFree() {
+    assertAPurgeMakesRoomBesideRowsOf(MB / 3);
+  }
+
+  @Test
+  void butAFlushThatCannotFitIsNotBegun() {
     run(
         it -> {
-          Table small = it.cluster().create("small", 1);
-          Table large = it.cluster().create("large", 1);
-          String server = it.cluster().ownerOf("small").getName();
-          if (!it.cluster().ownerOf("large").getName().equals(server)) {
-            it.run(OperationRequest.moveShard("large", ByteString.EMPTY, server));
-          }
-          for (int row = 0; row < 15; row++) {
-            small.write(noise(key(row), MB / 10));
-            large.write(noise(key(row), MB));
-          }
-          it.cluster().sleep(Duration.ofSeconds(10));
-          leaveFree(it, 7 * MB);
+          purgeBesideRowsOf(it, MB / 3, 4 * MB);
+          var tries = new AtomicInteger();
+          it.cluster().serverFaults = countingSortedFiles(tries);
 
-          it.run(dropTable("large").purging());
+          it.cluster().sleep(Duration.ofSeconds(60));
+
+          assertThat(tries).as("files written to the end in vain").hasValue(0);
+        });
+  }
+
+  private void assertAPurgeMakesRoomBesideRowsOf(int bytes) {
+    run(
+        it -> {
+          purgeBesideRowsOf(it, bytes, 7 * MB);
 
           it.cluster().sleep(Duration.ofSeconds(60));
           assertThat(it.cluster().status().getStorageFull()).as("storage is full").isFalse();
@@ -167,14 +178,7 @@ class MakingRoomTest extends SnapshotTestCase {
           it.cluster().sleep(Duration.ofMinutes(5));
 
           var tries = new AtomicInteger();
-          it.cluster().serverFaults =
-              (call, name) -> {
-                if (call == Faults.Call.COMMIT_FILE
-                    && name.startsWith(StorageLayout.SORTED_FILES)) {
-                  tries.incrementAndGet();
-                }
-                return Faults.Fate.PROMPT;
-              };
+          it.cluster().serverFaults = countingSortedFiles(tries);
           it.cluster().sleep(Duration.ofMinutes(5));
 
           assertThat(tries).as("files written to the end in vain").hasValue(0);
@@ -231,6 +235,33 @@ class MakingRoomTest extends SnapshotTestCase {
           it.run(dropTable("large").purging());
           it.cluster().await("there is room", () -> !it.cluster().status().getStorageFull());
         });
+  }
+
+  private static void purgeBesideRowsOf(Session it, int bytes, long freeBytes)
+      throws InterruptedException {
+    Table small = it.cluster().create("small", 1);
+    Table large = it.cluster().create("large", 1);
+    String server = it.cluster().ownerOf("small").getName();
+    if (!it.cluster().ownerOf("large").getName().equals(server)) {
+      it.run(OperationRequest.moveShard("large", ByteString.EMPTY, server));
+    }
+    for (int row = 0; row < 15; row++) {
+      small.write(noise(key(row), bytes));
+      large.write(noise(key(row), MB));
+    }
+    it.cluster().sleep(Duration.ofSeconds(10));
+    leaveFree(it, freeBytes);
+
+    it.run(dropTable("large").purging());
+  }
+
+  private static Faults countingSortedFiles(AtomicInteger tries) {
+    return (call, name) -> {
+      if (call == Faults.Call.COMMIT_FILE && name.startsWith(StorageLayout.SORTED_FILES)) {
+        tries.incrementAndGet();
+      }
+      return Faults.Fate.PROMPT;
+    };
   }
 
   private static void assertNobodyIsEvicted(Session it, Runnable meanwhile)

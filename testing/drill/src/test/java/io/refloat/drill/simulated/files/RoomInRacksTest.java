@@ -52,6 +52,21 @@ class RoomInRacksTest {
   }
 
   @Test
+  void theReserveCountsOnlyForFilesThatMakeRoom() {
+    RepairScenario.runAtNewest(
+        scratch,
+        3,
+        3,
+        it -> {
+          it.service.fileNodes.forEach(node -> node.disk().reportFree(44 << 20));
+          it.driver.sleep(RepairScenario.WAIT);
+
+          assertThat(it.client.measureRoom()).isZero();
+          assertThat(it.client.measureRoomWithReserve()).isEqualTo(36 << 20);
+        });
+  }
+
+  @Test
   void theSmallerOfTwoRacksHasRoomForItsShareOfThirdCopies() {
     RepairScenario.runAtNewest(
         scratch,
