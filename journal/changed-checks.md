@@ -871,6 +871,9 @@ A tester who wrote none of these read them, and found them as strict or stricter
 - The other tests of `LargeRequestAdmissionTest` send as a caller that does not wait in the queue. Their assertions are unchanged.
 - `DedupTableTest` (R3) and `MutualTlsTest` (N44) demanded the harm. They assert the promise again. R3 is an expected failure, and N44 is one for a node's key.
 - `ModelTest`: four loops over seeds are now one case for each seed. Seeds, steps and assertions are the same, and the sum of partial sweeps (over 20) is asserted by the last case. The guard of five minutes now applies to each seed, and no longer to a loop of up to 20.
+- `BatchStepsTest`'s two cases on appends counted the actions that a batch had taken from its list, which no longer says what is out. They now count unanswered writes, with the same rows, sizes and bounds. Nobody else has read this one.
+
+A tester who wrote none of these found `DedupTableTest` and `ModelTest` as strict, but for the guard, and `MutualTlsTest` stricter. `BulkyWriteQueueTest` is narrower than what it replaced, which had two callers contend on a real port.
 
 ## With undo that never gives way
 

@@ -13,8 +13,10 @@ These have the most to teach:
 
 | id | what happened | status |
 |---|---|---|
-| HB4 | [An append that was reported as refused was stored](refused-append-was-stored.md) | fixed in part |
-| FS6, FS8 | [A purge freed nothing on exhausted disks](purge-freed-nothing.md) | FS8 is open |
+| HB1, AM4 | [A mutator hid a put, and revived deleted rows](mutator-gathered-and-cut-at-the-wrong-places.md) | fixed in part |
+| VH1 | [A refused merge took a region that nobody had named](refused-merge-took-a-neighbour.md) | fixed in part |
+| HB4, VH3 | [An append that was reported as refused was stored](refused-append-was-stored.md) | fixed in part |
+| FS6, VS4, FS8 | [A purge freed nothing on exhausted disks](purge-freed-nothing.md) | FS8 is open |
 | R3 | [One caller's stamps left other clients unable to write to any table](poisoned-stamps-stopped-other-clients.md) | fixed in part |
 | N9 | [Giving up a damaged file took values for its structure](salvage-took-values-for-structure.md) | fixed in part |
 | N44, K28 | [One certificate could not be revoked](one-certificate-cannot-be-revoked.md) | fixed in part |
@@ -157,7 +159,6 @@ These have the most to teach:
 | CE5, CE6 | [Requests in microseconds deleted reversed timestamps, or were refused for them](requests-in-microseconds-met-reversed-timestamps.md) | fixed |
 | TM1 | [A slow writer's cells expired early once they were restored in another cluster](restored-lag-was-judged-by-another-clusters-shift.md) | fixed for restores at version 13 |
 | HB2 (DS10), HB3, HB9, HB10 | [HBase's admin checked in the client, and then acted](hbase-admin-checked-and-then-acted.md) | fixed |
-| HB1, AM4 | [A mutator hid a put, and revived deleted rows](mutator-gathered-and-cut-at-the-wrong-places.md) | fixed |
 | DS8 | [A mutator's write overtook one whose outcome was unknown](mutator-overtook-a-write-in-doubt.md) | fixed |
 | HB12 | [A filter's own cells reached the program](filters-own-cells-reached-the-program.md) | fixed |
 | KN1 | [A scan of HBase's API returned a torn row](streamed-row-was-torn.md) | fixed |
@@ -175,6 +176,7 @@ These have the most to teach:
 | LM4, CI6, DS6, N42 | [A large write was refused until it timed out](large-writes-had-no-queue.md) | fixed |
 | NL4 | [One caller on several machines kept all others out of a gateway](one-name-filled-a-gateway.md) | fixed |
 | CO17, CO18, CO16, BP1 | [After a takeover on full disks, a drop made no room](takeover-kept-disks-full.md) | CO17 is now the rule: a plain drop keeps its undo, and makes no room |
+| VS3 | [Each new table took writes under a limit that was already reached](new-tables-passed-a-limit-on-space.md) | fixed |
 | NL1 | [An owner's snapshots passed its limit on space without bound](snapshots-passed-a-limit-on-space.md) | fixed |
 | NL2 | [Through a gateway, one caller's overload was refused to the others](one-callers-ration-hit-the-others.md) | fixed |
 | NO1, NO2, VS1, VS2, VS6 | [A schedule of chosen tables deleted, or did not restore, a needed backup](schedule-deleted-what-was-needed.md#two-more-ways-with---table-no1-no2) | fixed |
