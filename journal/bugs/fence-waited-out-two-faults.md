@@ -18,3 +18,5 @@ That was not traced, and no cure was tried. We also do not know whether older bu
     ./refloat drill simulation --file-service --seed 160226 --seeds 1 --log seed.log
 
 Its expected failure in `FileServiceRunTest` is that seed, so a change of the schedule can hide it.
+
+[Seed 171076](../runs/seeds-after-the-fixes-to-storage.md#171076-a-fence-waited-for-a-rack-to-return) is like it, with a pause of one rack and then a cut of another.

@@ -57,6 +57,7 @@ In older pages, "the last round" means the fixes that followed `0c425d1a`.
 - [The promises at the close, on a host that was short of processors](promises-at-the-close.md)
 - [Closing checkpoints and the fence at a verdict, tested independently](closes-and-fences-at-version-13.md)
 - [Seeds and planted bugs at version 13](seeds-at-version-13.md)
+- [Fresh seeds after the fixes to storage](seeds-after-the-fixes-to-storage.md)
 - [The independent check of the promises, in the last round](promise-check-last-round.md)
 - [The promises, checked again after the work on losses](promise-check-after-the-losses.md)
 - [The promises, checked again at version 6](promise-check-version-6.md)
