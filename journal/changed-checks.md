@@ -888,3 +888,7 @@ These demanded that an undo be given up for room, or that a plain drop make room
 - **`SlowFileTest.aFileThatIsNeverFinishedIsDeletedAfterItsHour…`** pauses its writer in place of killing it, with the same bounds. A killed writer's copies [now go at once](bugs/failed-flushes-filled-the-disks.md), which `AbandonedFilesTest` demands.
 
 A tester who wrote none of these found most as strict under the new rule, and three looser. `itDoesSoIfRoomReturnsSoon…` has an easier workload, `soDoesARangeDeleteOnExhaustedDisks` gives its plain case 90 s more, and `FullDiskSpell` accepts any rollback for want of room.
+
+## A clock that went back
+
+`OperationCheck` no longer takes an operation to precede another if its end is before its own submission. [That order was never true](runs/seeds-after-the-fixes-to-storage.md#182007-the-checker-trusts-a-clock-that-went-back). Both must still fit their calls' real times.

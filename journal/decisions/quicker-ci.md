@@ -35,3 +35,21 @@ Each change had been tested only with the classes near it, and linted only in th
 a merge that no longer came in `AutomaticSplitsTest`, and [two kinds of growth](../bugs/servers-kept-what-they-no-longer-needed.md) in the simulated months.
 
 At version 8, `./dev test fast` took 47 s in a built tree on 32 idle cores. The whole suite took 828 s at version 7.
+
+## Computing first, and then real time
+
+Three runs in a row failed, the last with 14 tests after 84 minutes. The lanes were pinned, but crowded within: nine JVMs of simulations shared eight cores with tests that judge by the wall clock, and the lint ran beside a real cluster.
+
+Now the simulations, the lint and the builds that later suites try run first, on every core. Then four lanes take the suites on real time, with one test JVM each. No limit was raised.
+
+| question | choice |
+|---|---|
+| Which tests of the simulated modules are on real time? | Those whose source names a real clock, sleep, process or socket, found by `grep`. A tag with a rule that demands it would have been two mechanisms for the same list. A test that hides its clock in a helper is missed by both |
+| How many JVMs compute? | About one for each core, or for each 3 GB of memory if that is less. Each sees eight processors, as it did in a lane |
+| Two lanes, so that a busy host withholds less? | No. The host withheld nothing while we measured, so we could not tell, and it would take 40 minutes |
+
+In the first run two of the six longest simulations began last, and ran alone for minutes. They now have JVMs of their own.
+
+That run shared the machine with eight other builds and clusters, at a load of over 100. It had two failures, both new bugs that repeat on an idle machine: [a leak in repair](../bugs/repair-remembered-deleted-copies.md), and a cycle between packages. No layout can promise a pass while a host withholds half of the processors, which needs [T1](../bugs/chaos-on-two-cores-has-no-slack.md) cured.
+
+`RealThreadsTest` still has loops that wake by themselves. Its case on the real network would hang, which is the open bug JC1.

@@ -108,3 +108,4 @@ In older pages, "the last round" means the fixes that followed `0c425d1a`.
 - [An independent test of merged calls, direct sockets and the pace of bulk work](request-path-at-version-13.md)
 - [An independent test of the last fixes](independent-test-of-the-last-fixes.md)
 - [How reliable CI is](ci-reliability.md)
+- [Independent tests of version 13, and of the fixes that followed](testers-at-version-13.md)

@@ -4,7 +4,7 @@ The product was `0223bc13`, on eight cores that a full CI run shared. A small pr
 
 | simulation | seeds | result |
 |---|---|---|
-| store, all seven runs | 63: 14 from 7000, 17 from 181000, 13 from 182000 and 19 from 183000 | **182007 failed,** by a fault of the checker, which is not mended |
+| store, all seven runs | 63: 14 from 7000, 17 from 181000, 13 from 182000 and 19 from 183000 | **182007 failed,** by a fault of the checker, which is mended for long jumps |
 | file service | 168: 87 from 171000, and 81 from 172000 | **171076 failed,** with a fence of 3.6 s. That is open |
 | sixteen days | 1, 2 and 3 | Passed |
 
@@ -16,7 +16,7 @@ The plain run reports `WHOLE_OPERATIONS: no order of these calls explains the la
 
 `OperationCheck.InTurn` orders the cluster's own operations by the coordinator's wall clock: one comes first if it ended before the other was submitted. Two splits were submitted, the clock then jumped back by 42 minutes, and both ended. So the first seemed to have ended before the second began, and the checker tried no order in which it came later.
 
-With the end ignored of an operation that ended before its own submission, the seed passes. That change is not committed, since a changed check needs a review, and it would not cover a jump that is shorter than the operation.
+With the end ignored of an operation that ended before its own submission, the seed passes. A second developer read that change and made it, with `OperationCheckTest.anEndByAClockThatHasGoneBackOrdersNothing`. A jump that is shorter than the operation can still cause a false alarm.
 
     ./refloat drill simulation --seed 182007 --seeds 1
 

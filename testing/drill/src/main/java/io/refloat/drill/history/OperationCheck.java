@@ -118,7 +118,11 @@ public final class OperationCheck {
         // It comes after all that any earlier one does, which holds even if the clock has gone
         // back.
         for (int earlier = 0; earlier < i; earlier++) {
-          boolean hadEnded = unasked.get(earlier).endedMicros() <= unasked.get(i).submittedMicros();
+          UnaskedCall other = unasked.get(earlier);
+          // An end before its own submission was read from a clock that had gone back.
+          boolean hadEnded =
+              other.submittedMicros() <= other.endedMicros()
+                  && other.endedMicros() <= unasked.get(i).submittedMicros();
           turns[i] = Math.max(turns[i], turns[earlier] + (hadEnded ? 1 : 0));
         }
         endedBefore.put(unasked.get(i).call(), turns[i]);

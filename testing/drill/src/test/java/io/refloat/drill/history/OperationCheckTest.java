@@ -138,6 +138,18 @@ class OperationCheckTest {
         .isTrue();
   }
 
+  @Test
+  void anEndByAClockThatHasGoneBackOrdersNothing() {
+    var overlapping =
+        List.of(
+            new UnaskedCall(call(new Split("3"), COMPLETED, 1, 9), 100, 6),
+            new UnaskedCall(call(new Split("7"), COMPLETED, 1, 4), 101, 5));
+    var between = List.of(call(layout("5", "7"), COMPLETED, 5, 6));
+
+    assertThat(passes(between, overlapping, layout("3", "5", "7"))).isTrue();
+    assertThat(passes(between, overlapping, layout("5", "7"))).isFalse();
+  }
+
   private static List<UnaskedCall> movedBack(String key, long at) {
     return List.of(new UnaskedCall(call(new Move(key, "s1"), COMPLETED, at, at + 1), at, at + 1));
   }

@@ -1,0 +1,50 @@
+# Independent tests of version 13, and of the fixes that followed
+
+Three testers first had `482bd396`, which is the work after `4aec7cd4` as one commit, for about an hour. Four more each read some of the fixes, and tried for half an hour to break them. All ran unchanged processes, each on four cores of a machine whose load was over 100.
+None saw a live cluster lose or double an acknowledged write. Every one found a bug.
+
+| part | found |
+|---|---|
+| the core | NC1, NC2: [slow servers as heirs](../bugs/drained-servers-came-before-a-slow-one.md) |
+| clients, gateways and grants | NL1 to NL6, all in limits on tenants or in grants |
+| the operator's tools | NO1, NO2: [schedules deleted or left out backups](../bugs/schedule-deleted-what-was-needed.md) |
+| the fixes of HBase's API and of versions | VH1 to VH4 |
+| the fixes of the twin log, undo and schedules | VS1 to VS6 |
+| the fixes of admission, cuts and revocation | VG1 to VG3 |
+
+[The index of bugs](../bugs/README.md) leads to each. Twelve of the last thirteen were caused or left by a fix of the same day, though each of those fixes had a test that failed without it, and its reproduction held. The fixes that hastened something, or bounded it by a constant, were the ones that broke.
+
+## The record of clients' requests, at `482bd396`
+
+| scenario | seed | acknowledged writes | longest outage | result |
+|---|---|---|---|---|
+| `racks`, with a pause of 90 s | 445721672 | 113,998 | 40.3 s | held |
+| `power` | 698432520 | 98,367 | 30.0 s | held, with the known late expiry |
+| `rows-crashes` | 994760407 | 22,299 | 5.1 s | held |
+| `rows-power` | 673027968 | 16,016 | 27.2 s | held |
+| `full` | 692801355 | 45,179 | 23.3 s | held, with the known late expiry |
+| `partitions` | 501231974 | 124,023 | 11.1 s | held |
+
+So the outages of [up to 197 s](promises-at-the-close.md#the-last-build) did not come back on a host that withheld nothing. The other scenarios were not run, and none ran after the fixes.
+
+The testers' own loads also held: 197,000 writes amid closing checkpoints, waves and slices; 1.7 million attempts amid overload, of which none that was called refused was stored; and 3,500 operations against an exact model. Their checkers were not tried against planted bugs.
+
+## The seed whose table "did not come back whole"
+
+Seed 1394214251 of the small fleet had failed a run of CI. [The old judge's sum of bytes](../changed-checks.md) explains that, though it was never shown on that seed. The drill, with its stricter judge, passed twice on that seed and on three fresh ones.
+
+## Leads that nobody has tried
+
+- A purging drop of over 2,048 shards whose first slice waits for a lost log. Later slices may go on acknowledging writes.
+- A drain whose only target is slow may wait out its deadline.
+- With `--all`, the clone of a `snapshot export` is backed up, and so may leave a backup that never expires.
+- A table whose every scheduled backup was rolled back leaves nothing in the place, so `schedule restore` neither names it nor fails.
+- Two clusters with one schedule's name in one place fail each other's backups that begin in the same second.
+- Four slow backups of one owner take all of a shared place's turns. An owner may also back up into a folder whose name the place needs.
+- To a shard all of a gateway's callers are one sender, so one may cost the others their outcomes.
+- Conditions and appends examine cells that no limit counts.
+- `OPEN … failed: epoch N of the shard is open here` is logged 40 to 140 times a run with no fault.
+- After a file node's crash, some sealed segments are verified again at every inventory.
+- A compaction for garbage now takes the whole shard if a later file has a delete by time. Nobody has timed that, or tried it on full disks.
+- Thousands of `DropRowRange` calls in a day. Their undos no longer give way, and a gateway cannot purge.
+- `MemoryMeter.pause` still gives way as the gateway's costly filters did.
