@@ -6,10 +6,13 @@ import static io.refloat.server.Testbed.flushingAt;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.control.ChooseSplitKeyReply;
 import io.refloat.protocol.control.ChooseSplitKeyRequest;
 import io.refloat.protocol.control.HostingGrpc;
 import io.refloat.protocol.data.Mutation;
+import io.refloat.protocol.tenants.CallerLimit;
+import io.refloat.protocol.tenants.TenantRules;
 import io.refloat.storage.memory.Faults;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -71,6 +74,30 @@ class ReadersCutsTest {
           bed.sleep(Duration.ofSeconds(30));
           assertThat(began).hasSizeBetween(1, 20).allMatch(it -> it.toSeconds() < 5);
         });
+  }
+
+  @Test
+  @KnownBug(id = "VG3", failsWith = "cuts while nameless readers are paused")
+  void aPauseOfNamelessReadersLeavesOthersTheirCuts() {
+    assertThat(cutsWhileReadsArePausedFor("another")).isNotEmpty();
+    assertThat(cutsWhileReadsArePausedFor(""))
+        .as("cuts while nameless readers are paused")
+        .isNotEmpty();
+  }
+
+  private static List<ByteString> cutsWhileReadsArePausedFor(String caller) {
+    var cuts = new ArrayList<ByteString>();
+    Testbed.run(
+        1,
+        bed -> {
+          var rules = TenantRules.newBuilder();
+          rules.getStampBuilder().setVersion(1);
+          rules.addCallers(CallerLimit.newBuilder().setCaller(caller).setReadsPaused(true));
+          bed.coordinator.rules = rules.build();
+          TestServer server = bed.server("a", flushingAt(PLENTY, PLENTY, PLENTY, NEVER));
+          cuts.addAll(cut(server, filled(bed, server), 8).join().getCutsList());
+        });
+    return cuts;
   }
 
   private static ShardRecord filled(Testbed bed, TestServer server) {
