@@ -873,7 +873,7 @@ A tester who wrote none of these read them, and found them as strict or stricter
 - `ModelTest`: four loops over seeds are now one case for each seed. Seeds, steps and assertions are the same, and the sum of partial sweeps (over 20) is asserted by the last case. The guard of five minutes now applies to each seed, and no longer to a loop of up to 20.
 - `BatchStepsTest`'s two cases on appends counted the actions that a batch had taken from its list, which no longer says what is out. They now count unanswered writes, with the same rows, sizes and bounds. Nobody else has read this one.
 
-A tester who wrote none of these found `DedupTableTest` and `ModelTest` as strict, but for the guard, and `MutualTlsTest` stricter. `BulkyWriteQueueTest` is narrower than what it replaced, which had two callers contend on a real port.
+A tester who wrote none of these found `DedupTableTest` and `ModelTest` as strict, but for the guard, and `MutualTlsTest` stricter. `BulkyWriteQueueTest` is narrower than what it replaced, which had two callers contend on a real port. `QueuedWritesTest` now has that again.
 
 ## With undo that never gives way
 
@@ -892,3 +892,7 @@ A tester who wrote none of these found most as strict under the new rule, and th
 ## A clock that went back
 
 `OperationCheck` no longer takes an operation to precede another if its end is before its own submission. [That order was never true](runs/seeds-after-the-fixes-to-storage.md#182007-the-checker-trusts-a-clock-that-went-back). Both must still fit their calls' real times.
+
+## Backups that know their table
+
+Two cases of `ScheduledBackupsTest` now give a namesake an id of its own, as a cluster does, and one no longer marks the drop first. Their assertions are the same.

@@ -14,6 +14,7 @@ These have the most to teach:
 | id | what happened | status |
 |---|---|---|
 | HB1, AM4 | [A mutator hid a put, and revived deleted rows](mutator-gathered-and-cut-at-the-wrong-places.md) | fixed in part |
+| VG3 | [Cuts heed the limits of the nameless caller](cuts-heed-the-wrong-callers-limits.md) | open |
 | VH1 | [A refused merge took a region that nobody had named](refused-merge-took-a-neighbour.md) | fixed in part |
 | HB4, VH3 | [An append that was reported as refused was stored](refused-append-was-stored.md) | fixed in part |
 | FS6, VS4, FS8 | [A purge freed nothing on exhausted disks](purge-freed-nothing.md) | FS8 is open |
@@ -177,9 +178,11 @@ These have the most to teach:
 | NL4 | [One caller on several machines kept all others out of a gateway](one-name-filled-a-gateway.md) | fixed |
 | CO17, CO18, CO16, BP1 | [After a takeover on full disks, a drop made no room](takeover-kept-disks-full.md) | CO17 is now the rule: a plain drop keeps its undo, and makes no room |
 | VS3 | [Each new table took writes under a limit that was already reached](new-tables-passed-a-limit-on-space.md) | fixed |
+| VG1 | [Clients on slow links held up everybody's bulky writes](slow-links-held-the-queue.md) | fixed |
+| VG2 | [A bulky write waited for a go-ahead from an older build](bulky-write-awaited-an-older-build.md) | fixed |
 | NL1 | [An owner's snapshots passed its limit on space without bound](snapshots-passed-a-limit-on-space.md) | fixed |
 | NL2 | [Through a gateway, one caller's overload was refused to the others](one-callers-ration-hit-the-others.md) | fixed |
-| NO1, NO2, VS1, VS2, VS6 | [A schedule of chosen tables deleted, or did not restore, a needed backup](schedule-deleted-what-was-needed.md#two-more-ways-with---table-no1-no2) | fixed |
+| NO1, NO2, VS1, VS2, VS6, VL1 to VL3 | [A schedule of chosen tables deleted, or did not restore, a needed backup](schedule-deleted-what-was-needed.md#two-more-ways-with---table-no1-no2) | fixed |
 | | [Repair remembered copies that were gone](repair-remembered-deleted-copies.md) | fixed |
 | NC1, NC2, VS5 | [Drained servers got orphans while a slow one stayed empty](drained-servers-came-before-a-slow-one.md) | fixed |
 | PB2, HB11, AM5, VH2 | [A job skipped shards that changed while it was planned](spark-skipped-changing-shards.md) | fixed |

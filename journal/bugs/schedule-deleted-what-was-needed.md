@@ -40,16 +40,23 @@ An independent test of the operator's tools at `482bd396` found that BK23 and BK
 | VS2 | The same while the place was away |
 | VS6 | After an undrop, the backup that was to cancel the mark waited behind four others |
 
-The fault was to infer a drop from what an upkeep happens to see, and to let one mark mean two things. Now the schedule records each time that a table comes or goes, by the name of its last backup, and keeps that until an upkeep has told the place. `.kept` spares a backup for good. `.dropped` only leaves it out of a restore, and the upkeep deletes it when the table returns.
-At first a folder that was away passed for an empty one, so the upkeep succeeded and the drop was forgotten. It now fails if it finds no backup at all.
+**Our second recorded each drop** in the schedule's state until an upkeep had marked the last backup before it as kept. Another independent test broke that in ten minutes:
 
-It costs two fields in the schedule's state and one kind of key, at version 13, and an upkeep without a prune whenever a table comes or goes. A quick undrop now also leaves a backup that never expires.
-The seven cases of `BackupScheduleTest` from `thatBackupOutlivesThoseOfANewTableOfItsName` on were seen to fail.
+| id | how it showed |
+|---|---|
+| VL1 | The place was an empty mount point at the drop, so the upkeep succeeded and the drop was forgotten |
+| VL2 | The mark went to the last complete backup, which lacked a file, and the last good one expired |
+| VL3 | A drop while the schedule was removed was never recorded |
+
+Both had to see a drop happen. **The third needs to see nothing:** a backup's header has its table's id, and each id keeps its own last good backup. We had rejected that at first, believing that a restore changes the id. An undrop does, but a restore over a table and an ordinary truncation do not. It replaced the second mark, and the rule that a marked backup never expires.
+The mark of a drop now only keeps a table out of a restore. The upkeep writes or deletes it as soon as a table has come or gone.
+
+It costs a field in the header and two in the schedule's state, at version 13, and an upkeep without a prune whenever a table comes or goes. One backup stays for good after each drop, undone or not, and after a purge that renews a table on full disks. So a table that is made afresh each night keeps one for each night.
+The cases of `BackupScheduleTest` from `thatBackupOutlivesThoseOfANewTableOfItsName` on were each seen to fail on the form before them, but for `butNoneStaysForATruncation`, which is the control. VL1 and VL2 have no case of their own.
 
 ## What is left
 
-- A table that is made again within the half second between two of the schedule's looks counts as the same. Tables' ids could tell, but an undrop and a restore change those too, and a table that is made afresh each night would keep a backup for each night.
-- An undrop after the mark leaves one backup that only `backup delete` removes.
+- If the place is away at a drop, a restore brings the table back until the next upkeep.
 - BK22 and BK25 [were cured only in part](schedule-deleted-under-a-restore.md) at first.
 - Another cluster's restore is not seen at all, so remove the schedule first if the old cluster still runs.
 

@@ -11,8 +11,9 @@ None saw a live cluster lose or double an acknowledged write. Every one found a 
 | the fixes of HBase's API and of versions | VH1 to VH4 |
 | the fixes of the twin log, undo and schedules | VS1 to VS6 |
 | the fixes of admission, cuts and revocation | VG1 to VG3 |
+| the second fixes of schedules and of HBase's API | VL1 to VL3 |
 
-[The index of bugs](../bugs/README.md) leads to each. Twelve of the last thirteen were caused or left by a fix of the same day, though each of those fixes had a test that failed without it, and its reproduction held. The fixes that hastened something, or bounded it by a constant, were the ones that broke.
+[The index of bugs](../bugs/README.md) leads to each. Most of the last sixteen were caused or left by a fix of the same day, though each of those fixes had a test that failed without it, and its reproduction held. The fixes that hastened something, or bounded it by a constant, were the ones that broke.
 
 ## The record of clients' requests, at `482bd396`
 
@@ -47,4 +48,5 @@ Seed 1394214251 of the small fleet had failed a run of CI. [The old judge's sum 
 - After a file node's crash, some sealed segments are verified again at every inventory.
 - A compaction for garbage now takes the whole shard if a later file has a delete by time. Nobody has timed that, or tried it on full disks.
 - Thousands of `DropRowRange` calls in a day. Their undos no longer give way, and a gateway cannot purge.
+- Several servers whose flushes use the reserve at once can together take more than is left.
 - `MemoryMeter.pause` still gives way as the gateway's costly filters did.

@@ -85,11 +85,6 @@ public record BackupId(String name, String attempt) {
     return folder() + attempt + ".dropped";
   }
 
-  /** Another, which says that it was its table's last, and so never expires. */
-  String keptKey() {
-    return folder() + attempt + ".kept";
-  }
-
   String indexKey() {
     return INDEX + name + "." + attempt;
   }

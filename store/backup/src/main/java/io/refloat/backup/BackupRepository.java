@@ -255,7 +255,6 @@ public final class BackupRepository implements Closeable {
     store.delete(id.manifestKey());
     if (ScheduledName.of(id.name()).isPresent()) {
       store.delete(id.droppedKey());
-      store.delete(id.keptKey());
       store.delete(id.indexKey());
       store.delete(id.headerKey()); // last, since only it tells a schedule to finish the deletion
     } else {

@@ -8,8 +8,8 @@ import io.refloat.protocol.backup.BackupHeader;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -47,12 +47,6 @@ public record ScheduledBackups(BackupRepository repository, String schedule) {
     boolean isAbandoned(Entry backup);
 
     boolean isTableDropped(BackupHeader backup);
-
-    /** For each drop that the place may not know of, the time in the last name given before it. */
-    List<Instant> namesBeforeDrops(String table);
-
-    /** Whether a drop has come after some table's complete backup, and may not be known there. */
-    boolean hasUntoldDrop();
   }
 
   /** Needs no cluster's id unless several have complete backups there. */
@@ -87,11 +81,11 @@ public record ScheduledBackups(BackupRepository repository, String schedule) {
 
   /**
    * Deletes a cluster's backups that have expired or been abandoned, but never a table's last good
-   * one, any that follows it, or the last before a drop. Their files stay until a prune. Returns
-   * how many it has deleted.
+   * one or any that follows it, even if another table has taken its name. Their files stay until a
+   * prune. Returns how many it has deleted.
    */
   public int expire(long cluster, Retention retention) throws IOException {
-    var records = new HashSet<>(repository.records());
+    Set<String> records = repository.records();
     List<Entry> all = list(records, it -> hasOwnName(it) || !records.contains(it.manifestKey()));
     Set<String> bases =
         all.stream()
@@ -104,63 +98,48 @@ public record ScheduledBackups(BackupRepository repository, String schedule) {
             .filter(it -> records.contains(it.id().headerKey()))
             .filter(it -> isOwn(it) && it.header().getClusterId() == cluster)
             .filter(it -> isComplete(it) || it.state() == State.UNFINISHED);
-    List<List<Entry>> tables = byTable(own);
-    if (tables.isEmpty() && retention.hasUntoldDrop()) {
-      throw new BackupException(
-          "none of the schedule's backups is there, so no drop can be marked");
-    }
     int deleted = 0;
-    for (List<Entry> ofTable : tables) {
-      List<Entry> complete = ofTable.stream().filter(ScheduledBackups::isComplete).toList();
-      if (!complete.isEmpty()) {
-        markDrops(complete, retention, records);
-      }
+    for (List<Entry> ofName : byTable(own)) {
+      List<Entry> complete = ofName.stream().filter(ScheduledBackups::isComplete).toList();
       var due = new ArrayList<Entry>();
-      ofTable.stream().filter(it -> !isComplete(it) && retention.isAbandoned(it)).forEach(due::add);
-      due.addAll(
-          behindLastGood(
-              complete,
-              it -> retention.hasExpired(it.header()) && !bases.contains(it.id().asBase())));
-      due.removeIf(
-          it ->
-              isComplete(it)
-                  && (records.contains(it.id().keptKey())
-                      || records.contains(it.id().droppedKey())));
+      ofName.stream().filter(it -> !isComplete(it) && retention.isAbandoned(it)).forEach(due::add);
+      for (List<Entry> ofTable : byTableId(complete)) {
+        due.addAll(
+            behindLastGood(
+                ofTable,
+                it -> retention.hasExpired(it.header()) && !bases.contains(it.id().asBase())));
+      }
       for (Entry entry : due) {
         if (!retention.isInUse(entry.id())) {
           repository.discard(entry.id());
           deleted++;
         }
       }
+      if (!complete.isEmpty()) {
+        markIfDropped(complete.getFirst(), retention, records);
+      }
     }
     return deleted;
   }
 
-  /** Adds what it writes to {@code records}. */
-  private void markDrops(List<Entry> newestFirst, Retention retention, Set<String> records)
+  private void markIfDropped(Entry newest, Retention retention, Set<String> records)
       throws IOException {
-    Entry newest = newestFirst.getFirst();
-    for (Instant named : retention.namesBeforeDrops(newest.header().getTable())) {
-      Optional<Entry> last =
-          newestFirst.stream()
-              .filter(it -> !ScheduledName.of(it.id()).time().isAfter(named))
-              .findFirst();
-      if (last.isPresent()) {
-        mark(last.get().id().keptKey(), records);
-      }
-    }
-    if (retention.isTableDropped(newest.header())) {
-      mark(newest.id().droppedKey(), records);
-    } else if (records.contains(newest.id().droppedKey())) {
-      mark(newest.id().keptKey(), records);
-      repository.objects().store().delete(newest.id().droppedKey());
+    String mark = newest.id().droppedKey();
+    boolean isDropped = retention.isTableDropped(newest.header());
+    if (isDropped && !records.contains(mark)) {
+      repository.objects().write(mark, _ -> {});
+    } else if (!isDropped && records.contains(mark)) {
+      repository.objects().store().delete(mark);
     }
   }
 
-  private void mark(String key, Set<String> records) throws IOException {
-    if (records.add(key)) {
-      repository.objects().write(key, _ -> {});
-    }
+  /** A dropped table's backups stand apart from its namesake's, in the same order. */
+  private static Collection<List<Entry>> byTableId(List<Entry> ofName) {
+    return ofName.stream()
+        .collect(
+            Collectors.groupingBy(
+                it -> it.header().getTableId(), TreeMap::new, Collectors.toList()))
+        .values();
   }
 
   /** Those that are due, and older than one whose every file is there. */

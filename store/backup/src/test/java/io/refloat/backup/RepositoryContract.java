@@ -25,7 +25,6 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.AccessDeniedException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -319,16 +318,6 @@ public abstract class RepositoryContract {
 
     @Override
     public boolean isTableDropped(BackupHeader backup) {
-      return false;
-    }
-
-    @Override
-    public List<Instant> namesBeforeDrops(String table) {
-      return List.of();
-    }
-
-    @Override
-    public boolean hasUntoldDrop() {
       return false;
     }
   }

@@ -29,6 +29,7 @@ class ScheduledBackupsTest {
   private ScheduledBackups schedule;
   private int version = ClusterVersion.NEWEST.number();
   private int attempts;
+  private long tableId = 1;
 
   @BeforeEach
   void open() {
@@ -96,6 +97,7 @@ class ScheduledBackupsTest {
   void aPlaceThatIsAwayForSomeRequestsLosesNoBackupThatIsNeeded(int requests) throws IOException {
     BackupId ofDropped = backUp("20270101");
     noteTheDrop();
+    tableId++;
     BackupId last = backUp("20270601");
 
     for (int away = 0; away < 1 << 8; away++) {
@@ -110,7 +112,7 @@ class ScheduledBackupsTest {
   @Test
   void aDroppedTablesLastStaysWhenAnotherTakesItsName() throws IOException {
     BackupId ofDropped = backUp("20270101");
-    noteTheDrop();
+    tableId++;
     backUp("20270601");
     BackupId ofNamesake = backUp("20270602");
 
@@ -217,6 +219,7 @@ class ScheduledBackupsTest {
             .setClusterVersion(version)
             .setClusterId(CLUSTER)
             .setTable(table)
+            .setTableId(tableId)
             .setTakenMicros(takenMicros)
             .setClockMillis(attempts)
             .build());

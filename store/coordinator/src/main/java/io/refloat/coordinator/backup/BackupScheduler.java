@@ -137,7 +137,7 @@ public final class BackupScheduler {
         .forEach(transaction::change);
     schedule.tables().values().stream()
         .filter(it -> !it.isRunning() && !wanted.contains(it.table()))
-        .filter(it -> it.untold().isEmpty() || !schedule.hasUsedItsPlace())
+        .filter(it -> !it.isUntold() || !schedule.hasUsedItsPlace())
         .limit(MOST_NEW_TABLES_AT_ONCE)
         .map(it -> new ClusterChange.ScheduleLeft(terms.name(), it.table()))
         .forEach(transaction::change);

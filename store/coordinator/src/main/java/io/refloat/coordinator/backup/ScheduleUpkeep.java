@@ -22,10 +22,8 @@ import io.refloat.procedure.Transaction;
 import io.refloat.protocol.backup.BackupHeader;
 import java.io.IOException;
 import java.time.Duration;
-import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -95,19 +93,6 @@ final class ScheduleUpkeep {
           && !tables.contains(backup.getTable());
     }
 
-    @Override
-    public List<Instant> namesBeforeDrops(String table) {
-      Progress progress = untold.get(table);
-      return progress == null ? List.of() : progress.readyToTell();
-    }
-
-    @Override
-    public boolean hasUntoldDrop() {
-      return untold.values().stream()
-          .anyMatch(
-              it -> it.saved().micros() != 0 && it.readyToTell().getLast().isAfter(Instant.EPOCH));
-    }
-
     private Duration ageOf(BackupHeader backup) {
       return now.clock().minusMillis(backup.getClockMillis());
     }
@@ -117,12 +102,17 @@ final class ScheduleUpkeep {
     this.term = term;
   }
 
-  /** It is also due when a table has come or gone, unless it has just failed. */
+  /**
+   * It is also due when a table has come or gone, unless it has just failed. The mark of a drop
+   * waits for the backup that it will follow.
+   */
   void beginIfDue(
       Transaction<ClusterState, ClusterChange, Effect> transaction, BackupSchedule schedule) {
     Moment now = ScheduleViews.now(transaction);
     Map<String, Progress> untold =
-        Map.copyOf(Maps.filterValues(schedule.tables(), it -> !it.readyToTell().isEmpty()));
+        Map.copyOf(
+            Maps.filterValues(
+                schedule.tables(), it -> it.isUntold() && !(it.isMissing() && it.isRunning())));
     boolean isRoutine = now.clock().compareTo(schedule.upkeep().due()) >= 0;
     boolean hasNews = !untold.isEmpty() && schedule.upkeep().failure().isEmpty();
     if (!schedule.hasUsedItsPlace()
@@ -203,8 +193,7 @@ final class ScheduleUpkeep {
     for (Progress now : schedule.tables().values()) {
       Progress then = before.get(now.table());
       if (then != null && then.isMissing() == now.isMissing()) {
-        transaction.change(
-            new ClusterChange.ScheduleAdvanced(schedule.name(), now.having(then.readyToTell())));
+        transaction.change(new ClusterChange.ScheduleAdvanced(schedule.name(), now.told()));
       }
     }
   }

@@ -73,7 +73,9 @@ record SnapshotExport(TransferContext context, BackupRepository repository, int 
             .setTable(snapshot.table())
             .setTakenMicros(snapshot.head().createdMicros());
     if (version.allows(Feature.BACKUP_SCHEDULES)) {
-      header.setClockMillis(snapshot.head().clock().toMillis());
+      header
+          .setClockMillis(snapshot.head().clock().toMillis())
+          .setTableId(snapshot.head().schema().table().value());
     }
     pagesOf(snapshot, version)
         .forEachRemaining(

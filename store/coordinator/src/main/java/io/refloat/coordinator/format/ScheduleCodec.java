@@ -124,7 +124,7 @@ public final class ScheduleCodec {
         .setSavedMicros(progress.saved().micros())
         .setFailure(progress.failure())
         .setIsMissing(progress.isMissing())
-        .addAllUntoldNamedSeconds(progress.untold().stream().map(Instant::getEpochSecond).toList())
+        .setIsUntold(progress.isUntold())
         .build();
   }
 
@@ -137,6 +137,6 @@ public final class ScheduleCodec {
         new Moment(Duration.ofMillis(stored.getSavedClockMillis()), stored.getSavedMicros()),
         stored.getFailure(),
         stored.getIsMissing(),
-        stored.getUntoldNamedSecondsList().stream().map(Instant::ofEpochSecond).toList());
+        stored.getIsUntold());
   }
 }

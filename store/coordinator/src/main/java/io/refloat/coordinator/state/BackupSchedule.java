@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,7 +59,7 @@ public record BackupSchedule(Terms terms, Upkeep upkeep, SortedMap<String, Progr
    * @param tried when that began
    * @param saved when its last good backup began; or, with no time of day, when it was taken on
    * @param failure why the last that has ended failed, or empty
-   * @param untold {@code named} at each time that it came or went, until the place has been told
+   * @param isUntold whether it has come or gone since the place was last told
    */
   public record Progress(
       String table,
@@ -70,10 +69,10 @@ public record BackupSchedule(Terms terms, Upkeep upkeep, SortedMap<String, Progr
       Moment saved,
       String failure,
       boolean isMissing,
-      List<Instant> untold) {
+      boolean isUntold) {
     public static Progress first(String table, Duration clock) {
       var never = new Moment(clock, 0);
-      return new Progress(table, 0, Instant.EPOCH, never, never, "", false, List.of(Instant.EPOCH));
+      return new Progress(table, 0, Instant.EPOCH, never, never, "", false, true);
     }
 
     public boolean isRunning() {
@@ -90,31 +89,24 @@ public record BackupSchedule(Terms terms, Upkeep upkeep, SortedMap<String, Progr
     }
 
     public Progress begun(long id, Moment now) {
-      return new Progress(table, id, nextName(now), now, saved, failure, isMissing, untold);
+      return new Progress(table, id, nextName(now), now, saved, failure, isMissing, isUntold);
     }
 
     public Progress succeeded() {
-      return new Progress(table, 0, named, tried, tried, "", isMissing, untold);
+      return new Progress(table, 0, named, tried, tried, "", isMissing, isUntold);
     }
 
     public Progress failed(String why) {
-      return new Progress(table, 0, named, tried, saved, why, isMissing, untold);
+      return new Progress(table, 0, named, tried, saved, why, isMissing, isUntold);
     }
 
     /** It has been dropped, or a table has its name again. */
     public Progress cameOrWent() {
-      List<Instant> more = Stream.concat(untold.stream(), Stream.of(named)).distinct().toList();
-      return new Progress(table, operation, named, tried, saved, failure, !isMissing, more);
+      return new Progress(table, operation, named, tried, saved, failure, !isMissing, true);
     }
 
-    /** Those of {@link #untold} whose last backup has ended. */
-    public List<Instant> readyToTell() {
-      return untold.stream().filter(it -> !isRunning() || it.isBefore(named)).toList();
-    }
-
-    public Progress having(List<Instant> told) {
-      List<Instant> left = untold.stream().filter(it -> !told.contains(it)).toList();
-      return new Progress(table, operation, named, tried, saved, failure, isMissing, left);
+    public Progress told() {
+      return new Progress(table, operation, named, tried, saved, failure, isMissing, false);
     }
   }
 

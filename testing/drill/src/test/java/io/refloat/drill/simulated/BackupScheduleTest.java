@@ -218,6 +218,43 @@ class BackupScheduleTest {
   }
 
   @Test
+  void orWhileThereIsNoSchedule() {
+    PlainCluster.run(
+        cluster -> {
+          fill(cluster, "t");
+          Admin admin = cluster.client.admin();
+          admin.run(schedule(List.of("t")));
+          cluster.sleep(EVERY.plusSeconds(5));
+          Entry ofDropped = backupsOf("t").getLast();
+          admin.run(removeBackupSchedule("site"));
+          admin.run(dropTable("t").purging());
+          cluster.create("t", 1);
+          admin.run(schedule(List.of("t")));
+
+          cluster.sleep(KEEP.multipliedBy(3));
+
+          assertThat(backupsOf("t")).map(Entry::id).contains(ofDropped.id());
+        });
+  }
+
+  @Test
+  void butNoneStaysForATruncation() {
+    PlainCluster.run(
+        cluster -> {
+          fill(cluster, "t");
+          Admin admin = cluster.client.admin();
+          admin.run(schedule(List.of("t")));
+          cluster.sleep(EVERY.plusSeconds(5));
+          Entry before = backupsOf("t").getLast();
+          admin.run(OperationRequest.truncateTable("t"));
+
+          cluster.sleep(KEEP.multipliedBy(3));
+
+          assertThat(backupsOf("t")).map(Entry::id).doesNotContain(before.id());
+        });
+  }
+
+  @Test
   void orWhileThePlaceIsAway(@TempDir Path elsewhere) {
     PlainCluster.run(
         cluster -> {
