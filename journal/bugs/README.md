@@ -15,6 +15,8 @@ These have the most to teach:
 |---|---|---|
 | HB1, AM4 | [A mutator hid a put, and revived deleted rows](mutator-gathered-and-cut-at-the-wrong-places.md) | fixed in part |
 | VG3 | [Cuts heed the limits of the nameless caller](cuts-heed-the-wrong-callers-limits.md) | open |
+| VL7 | [A put escapes its batch's delete if either is in a `RowMutations`](row-mutations-escape-their-batchs-delete.md) | open |
+| VL8 | [A locator that is taken for a planner's keeps old regions](spark-skipped-changing-shards.md#what-is-left) | open |
 | VH1 | [A refused merge took a region that nobody had named](refused-merge-took-a-neighbour.md) | fixed in part |
 | HB4, VH3 | [An append that was reported as refused was stored](refused-append-was-stored.md) | fixed in part |
 | FS6, VS4, FS8 | [A purge freed nothing on exhausted disks](purge-freed-nothing.md) | FS8 is open |
@@ -182,7 +184,7 @@ These have the most to teach:
 | VG2 | [A bulky write waited for a go-ahead from an older build](bulky-write-awaited-an-older-build.md) | fixed |
 | NL1 | [An owner's snapshots passed its limit on space without bound](snapshots-passed-a-limit-on-space.md) | fixed |
 | NL2 | [Through a gateway, one caller's overload was refused to the others](one-callers-ration-hit-the-others.md) | fixed |
-| NO1, NO2, VS1, VS2, VS6, VL1 to VL3 | [A schedule of chosen tables deleted, or did not restore, a needed backup](schedule-deleted-what-was-needed.md#two-more-ways-with---table-no1-no2) | fixed |
+| NO1, NO2, VS1, VS2, VS6, VL1 to VL6 | [A schedule of chosen tables deleted, or did not restore, a needed backup](schedule-deleted-what-was-needed.md#two-more-ways-with---table-no1-no2) | fixed |
 | | [Repair remembered copies that were gone](repair-remembered-deleted-copies.md) | fixed |
 | NC1, NC2, VS5 | [Drained servers got orphans while a slow one stayed empty](drained-servers-came-before-a-slow-one.md) | fixed |
 | PB2, HB11, AM5, VH2 | [A job skipped shards that changed while it was planned](spark-skipped-changing-shards.md) | fixed |

@@ -47,12 +47,14 @@ An independent test of the operator's tools at `482bd396` found that BK23 and BK
 | VL1 | The place was an empty mount point at the drop, so the upkeep succeeded and the drop was forgotten |
 | VL2 | The mark went to the last complete backup, which lacked a file, and the last good one expired |
 | VL3 | A drop while the schedule was removed was never recorded |
+| VL4 | One header could not be read at the drop, so the mark went to an older backup |
+| VL5, VL6 | An undrop was not told for ten minutes after a failed upkeep, or while the table's own backup was queued |
 
 Both had to see a drop happen. **The third needs to see nothing:** a backup's header has its table's id, and each id keeps its own last good backup. We had rejected that at first, believing that a restore changes the id. An undrop does, but a restore over a table and an ordinary truncation do not. It replaced the second mark, and the rule that a marked backup never expires.
-The mark of a drop now only keeps a table out of a restore. The upkeep writes or deletes it as soon as a table has come or gone.
+The mark of a drop now only keeps a table out of a restore. The upkeep writes or deletes it as soon as a table has come or gone, and tries again every 10 s.
 
 It costs a field in the header and two in the schedule's state, at version 13, and an upkeep without a prune whenever a table comes or goes. One backup stays for good after each drop, undone or not, and after a purge that renews a table on full disks. So a table that is made afresh each night keeps one for each night.
-The cases of `BackupScheduleTest` from `thatBackupOutlivesThoseOfANewTableOfItsName` on were each seen to fail on the form before them, but for `butNoneStaysForATruncation`, which is the control. VL1 and VL2 have no case of their own.
+The cases of `BackupScheduleTest` from `thatBackupOutlivesThoseOfANewTableOfItsName` on were each seen to fail on the form before them, but for `butNoneStaysForATruncation`, which is the control. VL1, VL2, VL4 and VL6 have no case of their own.
 
 ## What is left
 

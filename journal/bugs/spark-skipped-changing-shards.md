@@ -36,6 +36,10 @@ PB2 wants an old map and HB11 a new one, so the locator has to know when a job i
 `getAllRegionLocations` waits out a recovery. The first `getRegionMetrics` for a server within 30 s of a listing on that thread names the listing's regions. A job with `hbase.regionsizecalculator.enable=false` gets one split for each shard.
 A real split or merge between two mappers' starts still makes `HRegionPartitioner` disagree, as it does on HBase.
 
+## What is left
+
+A program that asks just as a planner does is taken for one. Its first metrics name the listed regions, and its look-ups of the start keys stay as they were until it lists, reloads or clears (VL8). No row is affected.
+
 ## Tests
 
 `RegionLocatorTest` asks as HBase's classes do, with a split or move between the questions. `AdminTest`'s case for even parts moved there, and now measures first.

@@ -11,9 +11,9 @@ None saw a live cluster lose or double an acknowledged write. Every one found a 
 | the fixes of HBase's API and of versions | VH1 to VH4 |
 | the fixes of the twin log, undo and schedules | VS1 to VS6 |
 | the fixes of admission, cuts and revocation | VG1 to VG3 |
-| the second fixes of schedules and of HBase's API | VL1 to VL3 |
+| the second fixes of schedules and of HBase's API | VL1 to VL8 |
 
-[The index of bugs](../bugs/README.md) leads to each. Most of the last sixteen were caused or left by a fix of the same day, though each of those fixes had a test that failed without it, and its reproduction held. The fixes that hastened something, or bounded it by a constant, were the ones that broke.
+[The index of bugs](../bugs/README.md) leads to each. Most of the last twenty-one were caused or left by a fix of the same day, though each of those fixes had a test that failed without it, and its reproduction held. The fixes that hastened something, or bounded it by a constant, were the ones that broke.
 
 ## The record of clients' requests, at `482bd396`
 

@@ -49,6 +49,10 @@ public record ScheduledBackups(BackupRepository repository, String schedule) {
     boolean isTableDropped(BackupHeader backup);
   }
 
+  public boolean isPlaceEmpty() throws IOException {
+    return repository.records().isEmpty();
+  }
+
   /** Needs no cluster's id unless several have complete backups there. */
   public Latest latest(Optional<Long> cluster) throws IOException {
     Set<String> records = repository.records();

@@ -46,10 +46,15 @@ final class ScheduleUpkeep {
   /** A successor's clock may begin a little behind ours. */
   private static final Duration MARGIN = Duration.ofMinutes(1);
 
+  /** Until the place has heard that a table is back, a restore would leave it out. */
+  private static final Duration NEWS_AGAIN_AFTER = Duration.ofSeconds(10);
+
   private final Term term;
 
   /** Two prunes of one place would each take the other's deletions for trouble. */
   private final Set<BackupLocation> running = new HashSet<>();
+
+  private Duration lastFailed = Duration.ZERO;
 
   /** What the cluster knew before the listing. It says nothing of a backup that began later. */
   private record Knowledge(
@@ -114,7 +119,10 @@ final class ScheduleUpkeep {
             Maps.filterValues(
                 schedule.tables(), it -> it.isUntold() && !(it.isMissing() && it.isRunning())));
     boolean isRoutine = now.clock().compareTo(schedule.upkeep().due()) >= 0;
-    boolean hasNews = !untold.isEmpty() && schedule.upkeep().failure().isEmpty();
+    boolean hasNews =
+        !untold.isEmpty()
+            && (schedule.upkeep().failure().isEmpty()
+                || now.clock().minus(lastFailed).compareTo(NEWS_AGAIN_AFTER) >= 0);
     if (!schedule.hasUsedItsPlace()
         || !(isRoutine || hasNews)
         || !running.add(schedule.terms().where())) {
@@ -145,9 +153,12 @@ final class ScheduleUpkeep {
     Terms terms = knowledge.terms();
     try (BackupRepository place = terms.where().open()) {
       BackupRepository repository = place.inParallel(term.environment());
-      int backups =
-          new ScheduledBackups(repository, terms.name())
-              .expire(term.storage().clusterId(), knowledge);
+      var scheduled = new ScheduledBackups(repository, terms.name());
+      if (knowledge.untold().values().stream().anyMatch(it -> !it.isMissing())
+          && scheduled.isPlaceEmpty()) {
+        throw new BackupException("the place is empty, and may not be mounted");
+      }
+      int backups = scheduled.expire(term.storage().clusterId(), knowledge);
       int files = knowledge.isRoutine() ? repository.prune() : 0;
       if (backups + files > 0) {
         log.info("Schedule {} has deleted {} backups and {} files", terms.name(), backups, files);
@@ -174,6 +185,8 @@ final class ScheduleUpkeep {
       if (!before.isRoutine()) {
         return;
       }
+    } else {
+      lastFailed = transaction.clock();
     }
     Duration pause =
         failure.isEmpty()

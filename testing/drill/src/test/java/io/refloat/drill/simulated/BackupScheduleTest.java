@@ -308,6 +308,29 @@ class BackupScheduleTest {
   }
 
   @Test
+  void norDoesItWaitLongAfterThePlaceWasAway(@TempDir Path elsewhere) {
+    PlainCluster.run(
+        cluster -> {
+          Duration every = Duration.ofHours(1);
+          fill(cluster, "t");
+          Admin admin = cluster.client.admin();
+          admin.run(setBackupSchedule("site", List.of("t"), every, every, where.toString()));
+          cluster.sleep(Duration.ofSeconds(10));
+          admin.run(dropTable("t"));
+          cluster.sleep(Duration.ofSeconds(3));
+          Path away = Files.move(where, elsewhere.resolve("away"));
+          admin.run(OperationRequest.undropTable("t"));
+          cluster.sleep(Duration.ofSeconds(3));
+          Files.move(away, where);
+
+          cluster.sleep(Duration.ofSeconds(15));
+
+          assertThat(new ScheduledBackups(place(), "site").latest(Optional.empty()).dropped())
+              .isEmpty();
+        });
+  }
+
+  @Test
   void aBackupDoesNotExpireWhileItIsBeingRestored() {
     PlainCluster.run(
         cluster -> {
