@@ -30,6 +30,25 @@ So the outages of [up to 197 s](promises-at-the-close.md#the-last-build) did not
 
 The testers' own loads also held: 197,000 writes amid closing checkpoints, waves and slices; 1.7 million attempts amid overload, of which none that was called refused was stored; and 3,500 operations against an exact model. Their checkers were not tried against planted bugs.
 
+## The earlier reproductions
+
+At `818935ad`, 28 of the 29 cases for losses, wrong answers, security, GT4 and LM4 held, once each. TW1's program demands version 11 exactly, and so did not stage. A copy that takes 11 or later held, and a second reader found no other difference in it.
+VL1 to VL6, VS1 and VS2 held on the third fix of schedules, in their testers' own programs. No tester has read that fix, nor the fixes of VG1, VG2, VS3 and VS4.
+
+## The main job
+
+    ./refloat drill rack-loss --shape twentieth --clients 100 --log-mb 64 --warm-up 25s --observe 5s
+
+These ran at `9de849f5`, on 32 cores of their own. Every answer was checked and right, and no request was refused.
+
+| blackout from the fault, s | from detection | acknowledged writes | bystanders' p99, ms | seconds that the processors waited for their host |
+|---|---|---|---|---|
+| 3.84 | 3.64 | 7,450,560 | 2,825 | 45.1 |
+| 1.67 | 1.48 | 6,401,339 | 1,092 | 4.9 |
+| 1.86 | 1.63 | 6,037,404 | 866 | 1.6 |
+
+The brownout lasted all of the 8 or 9 s that were watched. `4aec7cd4` ran in turn with them, but our limit of 240 s ended each of its three runs before it had printed a figure, so this is no comparison.
+
 ## The seed whose table "did not come back whole"
 
 Seed 1394214251 of the small fleet had failed a run of CI. [The old judge's sum of bytes](../changed-checks.md) explains that, though it was never shown on that seed. The drill, with its stricter judge, passed twice on that seed and on three fresh ones.
