@@ -38,14 +38,18 @@ public final class MapPages {
   }
 
   public static MapPage unpack(ByteString packed) {
+    MapPage page = inflate(packed);
+    return page.hasColumns() ? new UnpackedPage(page).toMessage() : page;
+  }
+
+  /** Like {@link #unpack}, for a reader of many shards. */
+  public static UnpackedPage read(ByteString packed) {
+    return new UnpackedPage(inflate(packed));
+  }
+
+  private static MapPage inflate(ByteString packed) {
     try (var in = new InflaterInputStream(packed.newInput())) {
-      MapPage page = MapPage.parseFrom(in.readAllBytes());
-      return page.hasColumns()
-          ? page.toBuilder()
-              .clearColumns()
-              .addAllShards(MapColumns.decode(page.getColumns()))
-              .build()
-          : page;
+      return MapPage.parseFrom(in.readAllBytes());
     } catch (IOException e) {
       throw new UncheckedIOException("a page of the shard map is damaged", e);
     }

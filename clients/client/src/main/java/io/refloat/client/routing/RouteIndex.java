@@ -1,105 +1,159 @@
 package io.refloat.client.routing;
 
 import io.refloat.client.routing.ShardMap.Displaced;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** One table's routes, by key and by id. One thread changes it, and any may look up a key. */
+/**
+ * One table's routes, by key and by id. One thread changes it, and any may look up a key.
+ *
+ * <p>Neighbours are kept in blocks. A new owner is put in its shard's place, and a split or a merge
+ * makes one block afresh. Whoever still reads the old block finds routes that are right, or that
+ * say that they have been replaced. See journal/decisions/client-at-600-servers.md.
+ */
 final class RouteIndex {
-  private final NavigableMap<byte[], Slot> byStart =
-      new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
-  private final Map<Long, Slot> byId = new HashMap<>();
+  private static final int MOST_IN_A_BLOCK = 128;
 
-  /** Goes out of date as shards split and merge. The rows of those take the slow way. */
-  private volatile SortedStarts<Slot> flat = new SortedStarts<>(Map.of());
+  private final RoutesById byId = new RoutesById();
 
-  private int slotsSinceFlattened;
-
-  /** A shard's place in both indexes, so that a new owner costs no search by key. */
-  static final class Slot {
-    private volatile ShardRoute route;
-
-    private Slot(ShardRoute route) {
-      this.route = route;
-    }
-
-    ShardRoute route() {
-      return route;
-    }
-
-    /** A hint of an heir may have come before older news, which must not undo it. */
-    void update(ShardRoute next, Displaced displaced) {
-      if (next.epoch >= route.epoch) {
-        route.replace(displaced);
-        route = next;
-      }
-    }
-  }
+  /** None of them is empty. */
+  private volatile SortedStarts<SortedStarts<ShardRoute>> blocks = inOrder(List.of());
 
   boolean isEmpty() {
-    return byStart.isEmpty();
+    return blocks.size() == 0;
   }
 
   @Nullable ShardRoute atOrBelow(byte[] row) {
-    Slot likely = flat.atOrBelow(row);
-    ShardRoute route = likely == null ? null : likely.route;
-    if (route != null && !route.isReplaced() && route.endsAfter(row)) {
-      return route;
-    }
-    Map.Entry<byte[], Slot> entry = byStart.floorEntry(row);
-    return entry == null ? null : entry.getValue().route;
+    SortedStarts<ShardRoute> block = blocks.atOrBelow(row);
+    return block == null ? null : block.atOrBelow(row);
   }
 
   int startsWithin(byte[] start, byte[] end) {
-    NavigableMap<byte[], Slot> later = byStart.tailMap(start, false);
-    return (end.length == 0 ? later : later.headMap(end, false)).size();
+    SortedStarts<SortedStarts<ShardRoute>> known = blocks;
+    int first = Math.max(known.countUpTo(start) - 1, 0);
+    int beyond = countBelowEnd(known, end);
+    int count = 0;
+    for (int at = first; at < beyond; at++) {
+      SortedStarts<ShardRoute> block = known.get(at);
+      count += at == beyond - 1 ? countBelowEnd(block, end) : block.size();
+      count -= at == first ? block.countUpTo(start) : 0;
+    }
+    return Math.max(count, 0);
   }
 
-  @Nullable Slot slotOf(long shardId) {
+  @Nullable ShardRoute routeOf(long shardId) {
     return byId.get(shardId);
   }
 
-  /** Each replaces those that it overlaps. */
-  void put(List<ShardRoute> routes, Displaced displaced) {
-    for (ShardRoute route : routes) {
-      Slot same = byId.get(route.shardId);
-      if (same != null
-          && Arrays.equals(same.route.start, route.start)
-          && Arrays.equals(same.route.end, route.end)) {
-        same.update(route, displaced);
-        continue;
-      }
-      Map<byte[], Slot> overlapped =
-          route.end.length == 0
-              ? byStart.tailMap(route.start)
-              : byStart.subMap(route.start, route.end);
-      for (Slot old : overlapped.values()) {
-        old.route.replace(displaced);
-        byId.remove(old.route.shardId);
-        byStart.remove(old.route.start);
-      }
-      var slot = new Slot(route);
-      byStart.put(route.start, slot);
-      byId.put(route.shardId, slot);
-      slotsSinceFlattened++;
+  /** A hint of an heir may have come before older news, which must not undo it. */
+  void update(ShardRoute known, ShardRoute next, Displaced displaced) {
+    if (next.epoch >= known.epoch) {
+      known.replace(displaced);
+      SortedStarts<ShardRoute> block = Objects.requireNonNull(known.block);
+      next.placeIn(block, known.place);
+      block.set(known.place, next);
+      byId.put(next);
     }
   }
 
-  /** Called after an update, and under no lock. It takes a few steps for each new shard. */
-  void flattenIfDue() {
-    if (slotsSinceFlattened > byId.size() / 32) {
-      slotsSinceFlattened = 0;
-      flat = new SortedStarts<>(byStart);
+  /** Each replaces those that start within it. */
+  void put(List<ShardRoute> routes, Displaced displaced) {
+    var neighbours = new ArrayList<ShardRoute>();
+    for (ShardRoute route : routes) {
+      if (!neighbours.isEmpty() && !route.follows(neighbours.get(neighbours.size() - 1))) {
+        splice(neighbours, displaced);
+      }
+      ShardRoute same = byId.get(route.shardId);
+      if (same != null
+          && Arrays.equals(same.start, route.start)
+          && Arrays.equals(same.end, route.end)) {
+        update(same, route, displaced);
+      } else {
+        neighbours.add(route);
+      }
     }
+    if (!neighbours.isEmpty()) {
+      splice(neighbours, displaced);
+    }
+  }
+
+  /** Takes them out of their list, and puts them in place of all that start within them. */
+  private void splice(List<ShardRoute> neighbours, Displaced displaced) {
+    byte[] start = neighbours.get(0).start;
+    byte[] end = neighbours.get(neighbours.size() - 1).end;
+    int first = Math.max(blocks.countUpTo(start) - 1, 0);
+    int beyond = countBelowEnd(blocks, end);
+    var before = new ArrayList<ShardRoute>();
+    var overlapped = new ArrayList<ShardRoute>();
+    var after = new ArrayList<ShardRoute>();
+    for (int at = first; at < beyond; at++) {
+      SortedStarts<ShardRoute> block = blocks.get(at);
+      int from = block.countBelow(start);
+      int to = countBelowEnd(block, end);
+      block.addTo(before, 0, from);
+      block.addTo(overlapped, from, to);
+      block.addTo(after, to, block.size());
+    }
+    for (ShardRoute old : overlapped) {
+      old.replace(displaced);
+      byId.remove(old);
+    }
+    before.addAll(neighbours);
+    before.addAll(after);
+    replaceBlocks(first, beyond, blocksOf(before));
+    neighbours.forEach(byId::put);
+    neighbours.clear();
+  }
+
+  private void replaceBlocks(int first, int beyond, List<SortedStarts<ShardRoute>> fresh) {
+    if (fresh.size() == 1
+        && beyond == first + 1
+        && Arrays.equals(fresh.get(0).startAt(0), blocks.startAt(first))) {
+      blocks.set(first, fresh.get(0));
+      return;
+    }
+    var all = new ArrayList<SortedStarts<ShardRoute>>();
+    blocks.addTo(all, 0, first);
+    all.addAll(fresh);
+    blocks.addTo(all, beyond, blocks.size());
+    blocks = inOrder(all);
+  }
+
+  /** Of equal sizes, so that the next split finds room. */
+  private static List<SortedStarts<ShardRoute>> blocksOf(List<ShardRoute> routes) {
+    var blocks = new ArrayList<SortedStarts<ShardRoute>>();
+    for (int from = 0, left = (routes.size() - 1) / MOST_IN_A_BLOCK + 1; left > 0; left--) {
+      int size = (routes.size() - from) / left;
+      var block = new SortedStarts<>(routes.subList(from, from + size), route -> route.start);
+      for (int place = 0; place < size; place++) {
+        block.get(place).placeIn(block, place);
+      }
+      blocks.add(block);
+      from += size;
+    }
+    return blocks;
+  }
+
+  private static SortedStarts<SortedStarts<ShardRoute>> inOrder(
+      List<SortedStarts<ShardRoute>> blocks) {
+    return new SortedStarts<>(blocks, block -> block.startAt(0));
+  }
+
+  /** An empty end is the table's. */
+  private static int countBelowEnd(SortedStarts<?> starts, byte[] end) {
+    return end.length == 0 ? starts.size() : starts.countBelow(end);
   }
 
   /** Notes that no route counts any more. */
   void abandon(Displaced displaced) {
-    byStart.values().forEach(slot -> slot.route.replace(displaced));
+    for (int at = 0; at < blocks.size(); at++) {
+      SortedStarts<ShardRoute> block = blocks.get(at);
+      for (int place = 0; place < block.size(); place++) {
+        block.get(place).replace(displaced);
+      }
+    }
   }
 }

@@ -1,12 +1,13 @@
 package io.refloat.client.routing;
 
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import com.google.protobuf.ByteString;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.MapPages;
 import io.refloat.protocol.MapUpdate;
-import io.refloat.protocol.admin.MapPage;
+import io.refloat.protocol.UnpackedPage;
 import io.refloat.protocol.admin.ServerLocation;
-import io.refloat.protocol.admin.ShardLocation;
 import io.refloat.protocol.admin.WatchMapRequest;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class ShardMap {
   /** About a millisecond's work, for which the requests of those shards wait. */
   private static final int ROUTES_PER_STEP = 256;
+
+  /** Each request looks its server up several times, and one object stays in the caches. */
+  private static final Interner<Address> ADDRESSES = Interners.newWeakInterner();
 
   final String table;
 
@@ -113,12 +117,13 @@ final class ShardMap {
       tableId = news.schema().getId();
       hintNumber = 0;
       var whole = new RouteIndex();
+      var servers = new HashMap<Long, Address>();
       for (ByteString packed : news.pages()) {
-        MapPage page = MapPages.unpack(packed);
-        if (page.getById()) {
+        UnpackedPage page = MapPages.read(packed);
+        if (page.isById()) {
           return;
         }
-        whole.put(routesIn(page), new Displaced());
+        whole.put(routesIn(page, servers), new Displaced());
       }
       steps.accept(() -> replaceAll(whole));
     } else {
@@ -126,7 +131,6 @@ final class ShardMap {
     }
     hintNumber = Math.max(hintNumber, news.hintNumber());
     version = isComplete ? news.version() : 0;
-    routes.flattenIfDue();
   }
 
   /** Drops the whole copy for good. */
@@ -142,15 +146,16 @@ final class ShardMap {
    */
   private boolean updateInSlices(MapUpdate news, Consumer<Step> steps) {
     var slice = new ArrayList<ShardRoute>();
+    var servers = new HashMap<Long, Address>();
     boolean knewAll = true;
     for (ByteString packed : news.pages()) {
-      MapPage page = MapPages.unpack(packed);
-      if (page.getById()) {
+      UnpackedPage page = MapPages.read(packed);
+      if (page.isById()) {
         put(slice, steps);
-        knewAll &= move(page, news.hintNumber() != 0, steps);
+        knewAll &= move(page, servers, news.hintNumber() != 0, steps);
         continue;
       }
-      for (ShardRoute route : routesIn(page)) {
+      for (ShardRoute route : routesIn(page, servers)) {
         if (slice.size() >= ROUTES_PER_STEP && !route.follows(slice.get(slice.size() - 1))) {
           put(slice, steps);
         }
@@ -169,25 +174,24 @@ final class ShardMap {
   }
 
   /** False if one of them is unknown. */
-  private boolean move(MapPage page, boolean isHint, Consumer<Step> steps) {
-    Map<Long, Address> servers = serversIn(page);
+  private boolean move(
+      UnpackedPage page, Map<Long, Address> servers, boolean isHint, Consumer<Step> steps) {
+    addServers(page, servers);
     var knewAll = new AtomicBoolean(true);
-    for (int from = 0; from < page.getShardsCount(); from += ROUTES_PER_STEP) {
-      List<ShardLocation> slice =
-          page.getShardsList()
-              .subList(from, Math.min(from + ROUTES_PER_STEP, page.getShardsCount()));
+    for (int first = 0; first < page.size(); first += ROUTES_PER_STEP) {
+      int from = first;
+      int to = Math.min(from + ROUTES_PER_STEP, page.size());
       steps.accept(
           () ->
               change(
                   displaced -> {
-                    for (ShardLocation shard : slice) {
-                      RouteIndex.Slot slot = routes.slotOf(shard.getShardId());
-                      if (slot == null) {
+                    for (int at = from; at < to; at++) {
+                      ShardRoute known = routes.routeOf(page.shardId(at));
+                      if (known == null) {
                         knewAll.set(false);
-                      } else if (!isHint || shard.getEpoch() > slot.route().epoch) {
-                        slot.update(
-                            slot.route().movedTo(shard, servers.get(shard.getIncarnation())),
-                            displaced);
+                      } else if (!isHint || page.epoch(at) > known.epoch) {
+                        Address server = servers.get(page.incarnation(at));
+                        routes.update(known, known.movedTo(page, at, server), displaced);
                       }
                     }
                   }));
@@ -195,21 +199,22 @@ final class ShardMap {
     return knewAll.get();
   }
 
-  private List<ShardRoute> routesIn(MapPage page) {
-    Map<Long, Address> servers = serversIn(page);
-    var found = new ArrayList<ShardRoute>(page.getShardsCount());
-    for (ShardLocation shard : page.getShardsList()) {
-      found.add(new ShardRoute(tableId, shard, servers.get(shard.getIncarnation())));
+  private List<ShardRoute> routesIn(UnpackedPage page, Map<Long, Address> servers) {
+    addServers(page, servers);
+    var found = new ArrayList<ShardRoute>(page.size());
+    for (int at = 0; at < page.size(); at++) {
+      found.add(new ShardRoute(tableId, page, at, servers.get(page.incarnation(at))));
     }
     return found;
   }
 
-  private static Map<Long, Address> serversIn(MapPage page) {
-    var servers = new HashMap<Long, Address>();
-    for (ServerLocation server : page.getServersList()) {
-      servers.put(server.getIncarnation(), Address.parse(server.getAddress()));
+  /** By incarnation. Most pages name the same ones. */
+  private static void addServers(UnpackedPage page, Map<Long, Address> servers) {
+    for (ServerLocation server : page.servers()) {
+      if (!servers.containsKey(server.getIncarnation())) {
+        servers.put(server.getIncarnation(), ADDRESSES.intern(Address.parse(server.getAddress())));
+      }
     }
-    return servers;
   }
 
   private Displaced replaceAll(RouteIndex next) {

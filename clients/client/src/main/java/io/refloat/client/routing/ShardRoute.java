@@ -1,6 +1,7 @@
 package io.refloat.client.routing;
 
 import io.refloat.protocol.Address;
+import io.refloat.protocol.UnpackedPage;
 import io.refloat.protocol.admin.ShardLocation;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -56,34 +57,39 @@ final class ShardRoute {
   private volatile boolean hasServed;
 
   /** How many more may go to a shard that is opening, beside its scout. */
-  private int companionsLeft = FIRST_AT_ONCE - 1;
+  private byte companionsLeft = FIRST_AT_ONCE - 1;
 
   /** Those that have no attempt, oldest first. */
   private @Nullable NavigableSet<Request> waiting;
 
-  ShardRoute(long tableId, ShardLocation location, @Nullable Address server) {
+  // Its place in its RouteIndex, for the thread that changes that.
+  @Nullable SortedStarts<ShardRoute> block;
+  short place;
+
+  /** Of the shard at that place in the page. */
+  ShardRoute(long tableId, UnpackedPage page, int at, @Nullable Address server) {
+    this(tableId, page.start(at), page.end(at), page, at, server);
+  }
+
+  private ShardRoute(
+      long tableId, byte[] start, byte[] end, UnpackedPage page, int at, @Nullable Address server) {
     this.tableId = tableId;
-    this.shardId = location.getShardId();
-    this.epoch = location.getEpoch();
-    this.start = location.getRange().getStart().toByteArray();
-    this.end = location.getRange().getEnd().toByteArray();
-    this.state = location.getState();
+    this.shardId = page.shardId(at);
+    this.epoch = page.epoch(at);
+    this.start = start;
+    this.end = end;
+    this.state = page.state(at);
     this.server = server;
   }
 
-  private ShardRoute(ShardRoute earlier, ShardLocation location, @Nullable Address server) {
-    this.tableId = earlier.tableId;
-    this.shardId = earlier.shardId;
-    this.epoch = location.getEpoch();
-    this.start = earlier.start;
-    this.end = earlier.end;
-    this.state = location.getState();
-    this.server = server;
+  /** The same shard, as a page without ranges shows it. */
+  ShardRoute movedTo(UnpackedPage page, int at, @Nullable Address next) {
+    return new ShardRoute(tableId, start, end, page, at, next);
   }
 
-  /** The same shard at a location that has no range. */
-  ShardRoute movedTo(ShardLocation location, @Nullable Address next) {
-    return new ShardRoute(this, location, next);
+  void placeIn(SortedStarts<ShardRoute> block, int place) {
+    this.block = block;
+    this.place = (short) place;
   }
 
   boolean endsAfter(byte[] row) {

@@ -2,8 +2,9 @@ package io.refloat.client.routing;
 
 import com.google.protobuf.ByteString;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.MapPages;
 import io.refloat.protocol.access.OnBehalfOf;
-import io.refloat.protocol.admin.ShardLocation;
+import io.refloat.protocol.admin.MapPage;
 import io.refloat.protocol.data.Change;
 import io.refloat.protocol.data.Get;
 import io.refloat.protocol.security.Proxies;
@@ -36,8 +37,10 @@ final class Attempts {
   }
 
   static ShardRoute route(long table, long epoch) {
-    var location = ShardLocation.newBuilder().setShardId(table).setEpoch(epoch).build();
-    return new ShardRoute(table, location, new Address("server", 1));
+    var page = MapPage.newBuilder();
+    page.addShardsBuilder().setShardId(table).setEpoch(epoch);
+    return new ShardRoute(
+        table, MapPages.read(MapPages.pack(page.build())), 0, new Address("server", 1));
   }
 
   /** Queues a request that has backed off so often. */

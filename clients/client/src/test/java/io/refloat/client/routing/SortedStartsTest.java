@@ -3,6 +3,7 @@ package io.refloat.client.routing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
@@ -23,14 +24,14 @@ class SortedStartsTest {
       for (int i = random.nextInt(30); i > 0; i--) {
         tree.put(keyAfter(shared, random), i);
       }
-      var starts = new SortedStarts<>(tree);
+      var starts = new SortedStarts<>(List.copyOf(tree.entrySet()), Map.Entry::getKey);
 
       for (int i = 0; i < 50; i++) {
         byte[] row = keyAfter(Arrays.copyOf(shared, shared.length * (i % 3) / 2), random);
         Map.Entry<byte[], Integer> floor = tree.floorEntry(row);
-        assertThat(starts.atOrBelow(row)).isEqualTo(floor == null ? null : floor.getValue());
+        assertThat(starts.atOrBelow(row)).isEqualTo(floor);
       }
-      tree.forEach((key, value) -> assertThat(starts.atOrBelow(key)).isEqualTo(value));
+      tree.entrySet().forEach(it -> assertThat(starts.atOrBelow(it.getKey())).isEqualTo(it));
     }
   }
 
