@@ -23,7 +23,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The caller's end of a stream that calls share. It stands for minutes, and one alarm times all its
+ * The caller's end of a stream that calls share. It stands for minutes, and an alarm times its
  * calls out. After a timeout it takes no more, and is cancelled once it has none, so that gRPC
  * frees whatever waits at either end for a silent peer. See journal/decisions/standing-streams.md.
  */
@@ -38,6 +38,9 @@ final class ClientCallMux extends ClientCall.Listener<Answered>
   /** One that is not used for so long ends, since a port closes idle connections first. */
   private static final long IDLE_NANOS = Duration.ofMinutes(1).toNanos();
 
+  /** So that one ring ends many. */
+  private static final long IDLE_LEEWAY_NANOS = IDLE_NANOS / 16;
+
   /** A timeout may be longer by one part in this many, so that one ring ends many calls. */
   private static final int LEEWAY = 2;
 
@@ -47,13 +50,17 @@ final class ClientCallMux extends ClientCall.Listener<Answered>
   private static final Status SILENCE =
       Status.DEADLINE_EXCEEDED.withDescription("no reply, and no progress");
 
-  private final Environment environment = Environment.system();
+  final boolean isOfClients;
+
+  private final Environment environment;
   private final PeerCalls peer;
-  private final boolean isOfClients;
-  private final long token = environment.random().nextLong();
+  private final long token;
   private final long endNanos;
   private final Map<Long, Question> unanswered = new ConcurrentHashMap<>(2);
-  private final Reminder alarm = new Reminder(environment, this::look);
+
+  /** Null if it shares that of its network. */
+  private final @Nullable Reminder alarm;
+
   private final ClientCall<Asked, Answered> call;
   private volatile BooleanSupplier headersAreTrue = () -> true;
   private volatile AtomicInteger openCalls = new AtomicInteger();
@@ -87,7 +94,10 @@ final class ClientCallMux extends ClientCall.Listener<Answered>
 
   private ClientCallMux(PeerCalls peer, MethodDescriptor<?, ?> method, Duration longest) {
     this.peer = peer;
+    environment = peer.environment;
+    token = environment.random().nextLong();
     isOfClients = CallStreams.isOfClients(method);
+    alarm = isOfClients ? null : new Reminder(environment, this::look);
     Duration lasts = longest.plus(LIFE).plusNanos(environment.random().nextLong(LIFE.toNanos()));
     endNanos = environment.nanos() + NANOSECONDS.convert(lasts);
     CallOptions options = CallOptions.DEFAULT.withDeadlineAfter(lasts).withOption(OPTION, this);
@@ -99,7 +109,7 @@ final class ClientCallMux extends ClientCall.Listener<Answered>
     var stream = new ClientCallMux(peer, method, longest);
     var headers = new Metadata();
     headers.put(CallFrames.TOKEN, Long.toString(stream.token));
-    peer.streams.put(stream.token, stream);
+    peer.streams.byToken.put(stream.token, stream);
     stream.call.start(stream, headers);
     stream.call.request(Integer.MAX_VALUE);
     return stream;
@@ -199,7 +209,7 @@ final class ClientCallMux extends ClientCall.Listener<Answered>
   /** A stream that never connected has carried nothing, so its failure is true of every call. */
   @Override
   public void onClose(Status status, Metadata trailers) {
-    peer.streams.remove(token);
+    peer.streams.byToken.remove(token);
     Status why = GrpcNetwork.failureOf(status);
     if (why.getCause() != null && Network.neverSent(why.getCause())) {
       peer.hasFailed = true;
@@ -207,7 +217,9 @@ final class ClientCallMux extends ClientCall.Listener<Answered>
     synchronized (this) {
       failure = why;
     }
-    alarm.cancel();
+    if (alarm != null) {
+      alarm.cancel();
+    }
     if (!unanswered.isEmpty()) {
       RuntimeException ofAll = why.asRuntimeException();
       unanswered.values().forEach(question -> question.completeExceptionally(ofAll));
@@ -234,7 +246,8 @@ final class ClientCallMux extends ClientCall.Listener<Answered>
     }
   }
 
-  private void look() {
+  /** Times calls out, and ends the stream or sets the next alarm. */
+  void look() {
     long now = environment.nanos();
     timeOut(now);
     if (isDoneWith(now)) {
@@ -261,7 +274,7 @@ final class ClientCallMux extends ClientCall.Listener<Answered>
       failure = Status.CANCELLED;
       return true;
     }
-    long next = unanswered.isEmpty() ? idleLeft : IDLE_NANOS;
+    long next = unanswered.isEmpty() ? idleLeft + IDLE_LEEWAY_NANOS : IDLE_NANOS;
     for (Question question : unanswered.values()) {
       next = Math.min(next, withLeeway(question.nanosLeft(now, peer.progressNanos()), question));
     }
@@ -270,7 +283,12 @@ final class ClientCallMux extends ClientCall.Listener<Answered>
   }
 
   private void lookWithin(long nanos, long nowNanos) {
-    alarm.setBy(nowNanos + Math.min(nanos, IDLE_NANOS), nowNanos);
+    long dueNanos = nowNanos + Math.min(nanos, IDLE_NANOS);
+    if (alarm == null) {
+      peer.streams.lookBy(dueNanos, nowNanos);
+    } else {
+      alarm.setBy(dueNanos, nowNanos);
+    }
   }
 
   private long withLeeway(long nanos, Question question) {

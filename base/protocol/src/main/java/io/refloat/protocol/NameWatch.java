@@ -37,6 +37,9 @@ public final class NameWatch extends ClientTransportFilter {
   private static final Duration LEAST_GAP = Duration.ofSeconds(2);
   private static final int AGE_PER_GAP = 8;
 
+  /** Looks are brought forward to multiples of this, so that a thousand connections share wakes. */
+  private static final long ROUND_MILLIS = 500;
+
   /** A thread of their own, since a look-up may hang. */
   private static final ScheduledExecutorService LOOK_UPS =
       Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("watch-names", true));
@@ -88,7 +91,9 @@ public final class NameWatch extends ClientTransportFilter {
   private record Watched(String name, InetAddress connected, BooleanSupplier isOver, Runnable end) {
     void lookLater(long ageMillis) {
       long gap = Math.max(LEAST_GAP.toMillis(), ageMillis / AGE_PER_GAP);
-      LOOK_UPS.schedule(() -> look(ageMillis + gap), gap, TimeUnit.MILLISECONDS);
+      long dueMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime()) + gap;
+      long wait = gap - Math.floorMod(dueMillis, ROUND_MILLIS);
+      LOOK_UPS.schedule(() -> look(ageMillis + wait), wait, TimeUnit.MILLISECONDS);
     }
 
     private void look(long ageMillis) {

@@ -2,7 +2,6 @@ package io.refloat.protocol;
 
 import io.refloat.environment.Environment;
 import java.time.Duration;
-import java.util.Map;
 import java.util.function.Consumer;
 
 /**
@@ -10,9 +9,6 @@ import java.util.function.Consumer;
  * {@link Beat}, so nothing else may use it. Thread-safe.
  */
 final class PatientPeer {
-  /** With hundreds of servers, pings every ten seconds were a twentieth of a client's work. */
-  static final Duration KEEP_ALIVE = Duration.ofSeconds(40);
-
   /** Calls that take longer are lost, and made again. Its descriptor is wanted. */
   private static final Duration LAST_CALLS = Duration.ofMillis(500);
 
@@ -23,8 +19,7 @@ final class PatientPeer {
   private final Runnable giveWay = this::giveWay;
 
   /** {@code forget} must see that it gets no further call. */
-  PatientPeer(
-      SecondPath path, Map<Long, CallFrames.Receiver> streams, Consumer<PatientPeer> forget) {
+  PatientPeer(SecondPath path, StandingStreams streams, Consumer<PatientPeer> forget) {
     this.path = path;
     this.forget = forget;
     calls = new PeerCalls(path.channel(), streams, path::noteHeard);
@@ -37,6 +32,12 @@ final class PatientPeer {
       calls.hasFailed = false;
     }
     return !calls.hasFailed;
+  }
+
+  /** See {@link Network#disregardCallsTo}. */
+  void disregardCalls() {
+    calls.disregardSharedCalls();
+    path.disregard();
   }
 
   /** For one whose network has closed. */

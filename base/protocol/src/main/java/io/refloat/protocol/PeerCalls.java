@@ -29,8 +29,9 @@ import org.jspecify.annotations.Nullable;
 /** Makes the calls on one channel, alone or on shared streams. Safe to use from any thread. */
 final class PeerCalls {
   final Channel channel;
-  final Map<Long, CallFrames.Receiver> streams;
+  final StandingStreams streams;
   final Runnable onFrame;
+  final Environment environment;
 
   /** Set whenever a shared stream ends without having connected. */
   volatile boolean hasFailed;
@@ -40,19 +41,14 @@ final class PeerCalls {
 
   private final Map<String, ClientCallMux> streamsByMethod = new ConcurrentHashMap<>();
 
-  private final Environment environment;
   private volatile long progressNanos;
 
   /** {@code onFrame} is told of the answers that the channel does not see. */
-  PeerCalls(Channel channel, Map<Long, CallFrames.Receiver> streams, Runnable onFrame) {
+  PeerCalls(Channel channel, StandingStreams streams, Runnable onFrame) {
     this(channel, streams, onFrame, Environment.system());
   }
 
-  PeerCalls(
-      Channel channel,
-      Map<Long, CallFrames.Receiver> streams,
-      Runnable onFrame,
-      Environment environment) {
+  PeerCalls(Channel channel, StandingStreams streams, Runnable onFrame, Environment environment) {
     this.environment = environment;
     progressNanos = environment.nanos();
     this.streams = streams;

@@ -9,6 +9,9 @@ public interface SecondPath {
   /** Something has come from the peer that the channel does not see. */
   void noteHeard();
 
+  /** Says that the calls that were made so far are no reason to watch it. */
+  void disregard();
+
   /** False while it cannot connect. It then goes on trying, as if it were being called. */
   boolean isUsable();
 

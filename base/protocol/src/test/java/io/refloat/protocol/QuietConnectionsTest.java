@@ -10,6 +10,7 @@ import io.grpc.ClientCall;
 import io.grpc.ClientInterceptor;
 import io.grpc.MethodDescriptor;
 import io.grpc.netty.NettyChannelBuilder;
+import io.refloat.environment.Environment;
 import io.refloat.environment.Metrics;
 import io.refloat.environment.RetryPatience;
 import io.refloat.environment.Timeouts;
@@ -25,7 +26,6 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -86,7 +86,7 @@ class QuietConnectionsTest {
       var other =
           new PeerCalls(
               caller.paths.to(new Address("127.0.0.1", silent.getLocalPort())),
-              new ConcurrentHashMap<>(),
+              new StandingStreams(Environment.system()),
               () -> {});
 
       var unusedWaiting = other.ask(DataGrpc.getScanMethod(), UNANSWERED.toByteString(), PATIENT);
@@ -112,7 +112,8 @@ class QuietConnectionsTest {
             Timeouts.DEFAULT,
             Metrics.NONE);
     final PeerCalls calls =
-        new PeerCalls(paths.to(port.address()), new ConcurrentHashMap<>(), () -> {});
+        new PeerCalls(
+            paths.to(port.address()), new StandingStreams(Environment.system()), () -> {});
 
     CompletableFuture<?> scan(ScanRequest request) {
       return calls.ask(DataGrpc.getScanMethod(), request.toByteString(), PATIENT);

@@ -14,7 +14,6 @@ import io.refloat.protocol.data.Change;
 import io.refloat.protocol.data.DataGrpc;
 import io.refloat.protocol.data.WriteRequest;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
@@ -28,7 +27,8 @@ class WaitForGoAheadTest {
           .build();
 
   private final SteppedTime time = new SteppedTime(Limits.CALL_TIMEOUT);
-  private final PeerCalls calls = new PeerCalls(new SilentPeer(), new HashMap<>(), () -> {}, time);
+  private final PeerCalls calls =
+      new PeerCalls(new SilentPeer(), new StandingStreams(time), () -> {}, time);
   private ClientCall.Listener<?> latest = new ClientCall.Listener<>() {};
   private int sent;
 

@@ -53,6 +53,7 @@ final class PeerChannel implements AutoCloseable {
   /** Whether a call has been answered since the last hold began. */
   private volatile boolean mayHold;
 
+  private volatile boolean hasConnected;
   private volatile boolean called;
   private volatile boolean heard;
   private volatile long lastReconnectNanos = System.nanoTime();
@@ -87,6 +88,19 @@ final class PeerChannel implements AutoCloseable {
     return channel.getState(false) == ConnectivityState.TRANSIENT_FAILURE;
   }
 
+  /** Whether its first connection is still being made. A call would only wait for that. */
+  boolean isBeingMade() {
+    return !hasConnected && channel.getState(false) == ConnectivityState.CONNECTING;
+  }
+
+  /** The end of its first handshake shows that the way is open, as an answer does. */
+  void noteIfJustMade() {
+    if (!hasConnected && channel.getState(false) == ConnectivityState.READY) {
+      hasConnected = true;
+      heard = true;
+    }
+  }
+
   boolean isClosed() {
     return channel.isShutdown();
   }
@@ -96,6 +110,11 @@ final class PeerChannel implements AutoCloseable {
     if (!heard) {
       heard = true;
     }
+  }
+
+  /** Like {@link #takeHeard}, but forgets nothing. */
+  boolean isHeard() {
+    return heard;
   }
 
   /** Whether anything has come from the peer since this was last asked. */
@@ -114,6 +133,11 @@ final class PeerChannel implements AutoCloseable {
     return was
         || openCalls.get() > 0
         || (heldCalls.get() > 0 && (evenIfHeld || System.nanoTime() - holdEndsNanos > 0));
+  }
+
+  /** From now on only calls that are still counted, or new ones, make it wanted. */
+  void forgetCalled() {
+    called = false;
   }
 
   <Q, R> ClientCall<Q, R> newCall(MethodDescriptor<Q, R> method, CallOptions options) {

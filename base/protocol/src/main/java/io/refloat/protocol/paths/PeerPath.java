@@ -24,6 +24,9 @@ import org.slf4j.LoggerFactory;
  * <p>A connection that has been through {@linkplain CutWatch a cut} is replaced as soon as that
  * ends, unless it answers before a new one does.
  *
+ * <p>A connection that is still being made gets no ping until its silence has lasted. A client
+ * makes a thousand at once, and a ping would only wait behind the handshake.
+ *
  * <p>A refused connection is silence too, since a firewall may reject what it could have dropped.
  *
  * <p>Silence mostly means a busy machine, and pings and new connections would make that busier. So
@@ -60,11 +63,19 @@ final class PeerPath extends Channel {
   // Guarded by this.
   private CompletableFuture<Echo> ping = CompletableFuture.completedFuture(Echo.NONE);
   private int silentTicks;
+
+  /** When the first ping of this silence was due. */
   private int pingedAtTicks;
+
   private int searchedAtTicks;
 
+  /** Whether a {@link CutWatch} has been begun for this silence, and not called off. */
+  private boolean isWatched;
+
+  private long timesDisregarded;
+
   /** The most ticks that the peer has lately taken to answer after a ping. */
-  private double slowness;
+  private volatile double slowness;
 
   /** Whether this silence is for want of a connection, which says nothing of how busy anyone is. */
   private boolean unconnected;
@@ -108,6 +119,7 @@ final class PeerPath extends Channel {
       current = direct();
       silentTicks = TICKS_UNTIL_PING;
       pingedAtTicks = 0;
+      isWatched = false;
       searchedAtTicks = 0;
     }
     return current;
@@ -125,23 +137,35 @@ final class PeerPath extends Channel {
         && !current.cannotConnect();
   }
 
-  synchronized double slowness() {
+  double slowness() {
     return slowness;
+  }
+
+  boolean hasNews() {
+    return current.isHeard();
   }
 
   /** Returns for how many ticks it has been silent, or 0 if this one does not count. */
   int tick(double commonSlowness, boolean watchesHeldCalls) {
-    PeerChannel channel = channel();
+    PeerChannel channel = current;
     boolean wanted = channel.takeWanted(watchesHeldCalls);
     wanted |= side.takeSilent();
+    // Nearly all of a client's are at rest, and asking gRPC would be most of their cost.
+    if (wanted || channel.isRelayed()) {
+      channel = channel();
+    }
+    channel.noteIfJustMade();
     boolean pingDue;
-    boolean firstPing;
+    boolean watchDue;
     boolean searchDue;
     boolean lasting;
     long signs;
+    long disregarded;
     int ticks;
     synchronized (this) {
-      slowness *= SLOWNESS_KEPT;
+      if (slowness > 0) {
+        slowness = slowness * SLOWNESS_KEPT;
+      }
       if (hasHeard(channel) || !wanted || isStillStarting(channel)) {
         return 0;
       }
@@ -150,16 +174,22 @@ final class PeerPath extends Channel {
       unconnected |= channel.cannotConnect();
       double usualTicks = channel.cannotConnect() ? 0 : Math.max(slowness, commonSlowness);
       double patience = Math.min(TIMES_THE_SLOWNESS * usualTicks, MOST_TICKS_OF_PATIENCE);
-      pingDue =
-          silentTicks >= TICKS_UNTIL_PING + (int) (patience + paths.ticksOfStarvation())
-              && ping.isDone();
-      firstPing = pingDue && pingedAtTicks == 0;
-      pingedAtTicks = firstPing ? silentTicks : pingedAtTicks;
-      searchDue = pingedAtTicks > 0 && beginsSearch(patience);
       lasting = silentTicks >= TICKS_UNTIL_LASTING + TICKS_UNTIL_SEARCH * paths.ticksOfStarvation();
+      boolean isLate =
+          silentTicks >= TICKS_UNTIL_PING + (int) (patience + paths.ticksOfStarvation());
+      pingedAtTicks = isLate && ping.isDone() && pingedAtTicks == 0 ? silentTicks : pingedAtTicks;
+      searchDue = pingedAtTicks > 0 && beginsSearch(patience);
+      boolean mayPing = isLate && (lasting || !channel.isBeingMade());
+      pingDue = mayPing && ping.isDone();
+      watchDue = mayPing && pingedAtTicks > 0 && !isWatched && !channel.isRelayed();
+      isWatched |= watchDue;
+      disregarded = timesDisregarded;
     }
     if (pingDue) {
-      sendPing(channel, signs, firstPing);
+      sendPing(channel);
+    }
+    if (watchDue) {
+      watchUnlessAnswered(channel, signs, disregarded);
     }
     if (searchDue) {
       search(channel, signs, lasting);
@@ -167,15 +197,31 @@ final class PeerPath extends Channel {
     return ticks;
   }
 
-  private void sendPing(PeerChannel channel, long signs, boolean isFirst) {
+  private void sendPing(PeerChannel channel) {
     CompletableFuture<Echo> sent = channel.ping(paths.timeouts.call());
     synchronized (this) {
       ping = sent;
     }
-    if (isFirst && !channel.isRelayed()) {
-      Runnable watch = () -> paths.start("watch-cut", () -> reconnectAfterCut(channel, signs));
-      sent.thenRun(paths.environment.after(paths.roundTrips(), watch)::cancel);
-    }
+  }
+
+  private synchronized void watchUnlessAnswered(PeerChannel channel, long signs, long disregarded) {
+    Runnable watch =
+        () -> paths.start("watch-cut", () -> reconnectAfterCut(channel, signs, disregarded));
+    ping.thenRun(paths.environment.after(paths.roundTrips(), watch)::cancel);
+  }
+
+  /**
+   * Nobody needs the calls that were made so far. The watch would otherwise knock at a lost server
+   * for minutes, from every client. It begins again if another call finds the path still silent.
+   */
+  synchronized void disregard() {
+    current.forgetCalled();
+    isWatched = false;
+    timesDisregarded++;
+  }
+
+  private synchronized boolean isWorthWatching(PeerChannel channel, long signs, long disregarded) {
+    return timesDisregarded == disregarded && isStillSilent(channel, signs);
   }
 
   /** Where processors are short, so many ticks count as one for a peer that has never listened. */
@@ -209,15 +255,17 @@ final class PeerPath extends Channel {
       unconnected = false;
       silentTicks = 0;
       pingedAtTicks = 0;
+      isWatched = false;
       searchedAtTicks = 0;
     }
     return heard;
   }
 
   /** Hearing the old one is not enough: each direction of a connection backs off by itself. */
-  private void reconnectAfterCut(PeerChannel old, long signs) {
+  private void reconnectAfterCut(PeerChannel old, long signs, long disregarded) {
     try {
-      if (!CutWatch.awaitEnd(paths, address, () -> isStillSilent(old, signs)) || !isInUse(old)) {
+      if (!CutWatch.awaitEnd(paths, address, () -> isWorthWatching(old, signs, disregarded))
+          || !isInUse(old)) {
         return;
       }
     } catch (InterruptedException e) {
@@ -345,6 +393,7 @@ final class PeerPath extends Channel {
     unconnected = false;
     silentTicks = 0;
     pingedAtTicks = 0;
+    isWatched = false;
     searchedAtTicks = 0;
     paths.noteChanged(address);
     return true;

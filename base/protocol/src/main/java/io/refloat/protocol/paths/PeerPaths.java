@@ -48,18 +48,25 @@ public final class PeerPaths implements AutoCloseable {
   final ChannelFactory channels;
   final Timeouts timeouts;
   final SearchBudget searches = new SearchBudget();
-  final Environment environment = Environment.system();
+  final Environment environment;
 
   private final Metrics.Counter changes;
   private final Runnable awaitOwnLoops;
   private final Map<Address, PeerPath> byAddress = new ConcurrentHashMap<>();
   private final Queue<PeerPath> oldestFirst = new ConcurrentLinkedQueue<>();
-  private final RelayService relay = new RelayService(this);
-  private final RelayCandidates introductions = new RelayCandidates(environment);
+  private final RelayService relay;
+  private final RelayCandidates introductions;
   private final Metadata introduction = new Metadata();
   private final AtomicBoolean ticking = new AtomicBoolean();
   private volatile Consumer<Address> onChange = peer -> {};
   private volatile boolean closed;
+
+  // What each tick leaves for the next.
+  private final List<PeerPath> silent = new ArrayList<>();
+  private int longestSilence;
+
+  /** The second slowest peer's: one may be slow by itself, but two suggest a busy machine. */
+  private double commonSlowness;
 
   /**
    * {@code awaitOwnLoops} returns once the threads that read the channels have had a turn. While
@@ -67,9 +74,21 @@ public final class PeerPaths implements AutoCloseable {
    */
   public PeerPaths(
       ChannelFactory channels, Runnable awaitOwnLoops, Timeouts timeouts, Metrics metrics) {
+    this(channels, awaitOwnLoops, timeouts, metrics, Environment.system());
+  }
+
+  PeerPaths(
+      ChannelFactory channels,
+      Runnable awaitOwnLoops,
+      Timeouts timeouts,
+      Metrics metrics,
+      Environment environment) {
     this.awaitOwnLoops = awaitOwnLoops;
     this.channels = channels;
     this.timeouts = timeouts;
+    this.environment = environment;
+    relay = new RelayService(this);
+    introductions = new RelayCandidates(environment);
     changes =
         metrics.counter(
             "refloat_path_changes_total", "Connections replaced by another way to the same peer.");
@@ -94,6 +113,14 @@ public final class PeerPaths implements AutoCloseable {
   /** What to run when something comes from the peer that its channel does not see. */
   public Runnable signOfLife(Address peer) {
     return pathTo(peer)::noteHeard;
+  }
+
+  /** Says that the calls that were made to the peer so far are no reason to watch its path. */
+  public void disregard(Address peer) {
+    PeerPath known = byAddress.get(peer);
+    if (known != null) {
+      known.disregard();
+    }
   }
 
   /** For other connections to the peer, whose silence may mean that it needs another way. */
@@ -126,6 +153,11 @@ public final class PeerPaths implements AutoCloseable {
     @Override
     public void noteHeard() {
       path.noteHeard();
+    }
+
+    @Override
+    public void disregard() {
+      path.disregard();
     }
 
     @Override
@@ -290,44 +322,45 @@ public final class PeerPaths implements AutoCloseable {
 
   private void tickUntilClosed() {
     try {
-      int longestSilence = 0;
       while (!closed) {
         environment.sleep(environment.untilRound(tick()));
-        searches.tick();
-        if (FileDescriptors.haveRunOut()) {
-          continue; // every other way would need one too
-        }
-        // One tick of silence is only a call that has just left, as a quiet client often has.
-        boolean isInTrouble = longestSilence > 1;
-        if (isInTrouble || (longestSilence > 0 && environment.slowdown() > 1)) {
-          awaitOwnLoops.run();
-        }
-        double common = Math.max(commonSlowness(), ticksOfStarvation());
-        longestSilence = 0;
-        for (PeerPath path : oldestFirst) {
-          longestSilence = Math.max(longestSilence, path.tick(common, isInTrouble));
-        }
+        tickAll();
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
   }
 
+  /** For one thread. It visits each path once, since a client has two for each server. */
+  void tickAll() {
+    searches.tick();
+    if (FileDescriptors.haveRunOut()) {
+      return; // every other way would need one too
+    }
+    // One tick of silence is only a call that has just left, as a quiet client often has.
+    boolean isInTrouble = longestSilence > 1;
+    if (isInTrouble || !silent.stream().allMatch(PeerPath::hasNews)) {
+      awaitOwnLoops.run();
+    }
+    double common = Math.max(commonSlowness, ticksOfStarvation());
+    double mostSlowness = 0;
+    commonSlowness = 0;
+    longestSilence = 0;
+    silent.clear();
+    for (PeerPath path : oldestFirst) {
+      int ticks = path.tick(common, isInTrouble);
+      if (ticks > 0) {
+        silent.add(path);
+        longestSilence = Math.max(longestSilence, ticks);
+      }
+      commonSlowness = Math.max(commonSlowness, Math.min(mostSlowness, path.slowness()));
+      mostSlowness = Math.max(mostSlowness, path.slowness());
+    }
+  }
+
   /** How long any answer may take, if its sender is as short of processors as this process. */
   double ticksOfStarvation() {
     return (environment.slowdown() - 1) / 3;
-  }
-
-  /** The second slowest peer's: one may be slow by itself, but two suggest a busy machine. */
-  private double commonSlowness() {
-    double first = 0;
-    double second = 0;
-    for (PeerPath path : oldestFirst) {
-      double slowness = path.slowness();
-      second = Math.max(second, Math.min(first, slowness));
-      first = Math.max(first, slowness);
-    }
-    return second;
   }
 
   PeerChannel direct(Address peer) {

@@ -1,0 +1,157 @@
+package io.refloat.protocol.paths;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.ConnectivityState;
+import io.grpc.Metadata;
+import io.refloat.environment.Metrics;
+import io.refloat.environment.Timeouts;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.HeldTime;
+import io.refloat.protocol.MuteChannel;
+import io.refloat.protocol.data.DataGrpc;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** What a silence costs, tick by tick. */
+class SilentPathTest {
+  private static final String WATCH = "watch-cut";
+
+  private final MuteChannel channel = new MuteChannel();
+  private final ServerSocket door = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+  private final List<Closeable> toClose = new ArrayList<>(List.of(door));
+  private final Address peer = new Address("127.0.0.1", door.getLocalPort());
+  private Runnable onTurnOfLoops = () -> {};
+  private Runnable afterKnock = () -> {};
+  private int knocks;
+
+  /** A watch sleeps once after each connection that was not taken. */
+  private final HeldTime time =
+      new HeldTime() {
+        @Override
+        public void sleep(Duration duration) {
+          assertThat(++knocks).isLessThan(10);
+          afterKnock.run();
+        }
+      };
+
+  private final PeerPaths paths =
+      new PeerPaths(
+          (socket, to) -> channel, () -> onTurnOfLoops.run(), Timeouts.DEFAULT, Metrics.NONE, time);
+
+  SilentPathTest() throws IOException {}
+
+  @AfterEach
+  void close() throws IOException {
+    for (Closeable each : toClose) {
+      each.close();
+    }
+  }
+
+  @Test
+  void aConnectionThatIsBeingMadeIsLeftAloneUntilItsSilenceHasLasted() {
+    channel.state = ConnectivityState.CONNECTING;
+    call();
+
+    tick(11);
+    assertThat(pings()).isZero();
+    assertThat(time.takeThreads(WATCH)).isEmpty();
+
+    tick(1);
+    assertThat(pings()).isOne();
+    assertThat(time.takeThreads(WATCH)).hasSize(1);
+  }
+
+  @Test
+  void silenceIsCountedAfreshFromTheEndOfTheHandshake() {
+    channel.state = ConnectivityState.CONNECTING;
+    call();
+    tick(2);
+
+    channel.state = ConnectivityState.READY;
+    tick(2);
+    assertThat(pings()).isZero();
+
+    tick(1);
+    assertThat(pings()).isOne();
+  }
+
+  @Test
+  void anAnswerThatOnlyLiesUnreadBringsNoPing() {
+    connect();
+    call();
+    tick(1);
+    onTurnOfLoops = paths.signOfLife(peer);
+
+    tick(1);
+
+    assertThat(pings()).isZero();
+  }
+
+  @Test
+  void aWatchEndsWhenItsCallsAreDisregardedAndBeginsAgainWithTheNext() {
+    assertThatThrownBy(this::fillBacklog).isInstanceOf(SocketTimeoutException.class);
+    connect();
+    ClientCall<?, ?> call = call();
+    tick(2);
+    afterKnock =
+        () -> {
+          if (knocks == 3) {
+            call.cancel("its shard has an heir", null);
+            paths.disregard(peer);
+          }
+        };
+
+    time.takeThreads(WATCH).forEach(Runnable::run);
+    assertThat(knocks).isEqualTo(3);
+    tick(20);
+    assertThat(time.takeThreads(WATCH)).isEmpty();
+
+    call();
+    tick(1);
+    assertThat(time.takeThreads(WATCH)).hasSize(1);
+  }
+
+  /** A port with a full backlog drops new connections' packets, as a lost machine does. */
+  private void fillBacklog() throws IOException {
+    while (true) {
+      var socket = new Socket();
+      toClose.add(socket);
+      socket.connect(door.getLocalSocketAddress(), 200);
+    }
+  }
+
+  private void connect() {
+    paths.signOfLife(peer).run();
+    tick(1);
+  }
+
+  private ClientCall<?, ?> call() {
+    var call = paths.to(peer).newCall(DataGrpc.getReadMethod(), CallOptions.DEFAULT);
+    call.start(new ClientCall.Listener<>() {}, new Metadata());
+    return call;
+  }
+
+  private void tick(int times) {
+    for (int i = 0; i < times; i++) {
+      paths.tickAll();
+      time.pass(paths.tick());
+    }
+  }
+
+  private long pings() {
+    return channel.openCalls.stream().filter(it -> it.endsWith("/Ping")).count();
+  }
+}
