@@ -269,8 +269,12 @@ final class ClientCallMux extends ClientCall.Listener<Answered>
 
   /** If it is not, sets the next alarm. Under the lock, so that no new call is left without one. */
   private synchronized boolean isDoneWith(long now) {
+    // A shared alarm also rings for those that have yet to begin, or are over.
+    if (asked == 0 || failure != null) {
+      return false;
+    }
     long idleLeft = IDLE_NANOS - (now - askedNanos);
-    if (failure == null && unanswered.isEmpty() && (hasTimedOut || idleLeft <= 0)) {
+    if (unanswered.isEmpty() && (hasTimedOut || idleLeft <= 0)) {
       failure = Status.CANCELLED;
       return true;
     }

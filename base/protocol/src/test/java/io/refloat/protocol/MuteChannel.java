@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** A channel whose peer answers nothing, so that a call ends only if it is cancelled. */
 public final class MuteChannel extends ManagedChannel {
   public ConnectivityState state = ConnectivityState.READY;
+  public Runnable onStart = () -> {};
   public final List<String> openCalls = new ArrayList<>();
 
   @Override
@@ -25,6 +26,7 @@ public final class MuteChannel extends ManagedChannel {
       @Override
       public void start(Listener<R> listener, Metadata headers) {
         this.listener = listener;
+        onStart.run();
         openCalls.add(method.getFullMethodName());
       }
 

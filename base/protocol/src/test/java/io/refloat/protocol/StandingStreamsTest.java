@@ -64,6 +64,18 @@ class StandingStreamsTest {
     assertThat(channel.openCalls).isEmpty();
   }
 
+  @Test
+  void aRingLeavesAloneOneThatHasYetToBeAsked() {
+    time.pass(Duration.ofHours(1));
+    CompletableFuture<?> first = ask(servers.get(0));
+    channel.onStart = () -> time.pass(Limits.CALL_TIMEOUT.multipliedBy(2));
+
+    CompletableFuture<?> second = ask(servers.get(1));
+
+    assertThat(first).isCompletedExceptionally();
+    assertThat(second).isNotDone();
+  }
+
   private static CompletableFuture<?> ask(PeerCalls server) {
     return server.ask(DataGrpc.getWriteMethod(), ByteString.EMPTY, PATIENCE);
   }
