@@ -10,6 +10,7 @@ import io.refloat.protocol.relay.PingMessage;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -205,8 +206,9 @@ final class PeerPath extends Channel {
   }
 
   private synchronized void watchUnlessAnswered(PeerChannel channel, long signs, long disregarded) {
-    Runnable watch =
-        () -> paths.start("watch-cut", () -> reconnectAfterCut(channel, signs, disregarded));
+    BooleanSupplier isSilent = () -> isWorthWatching(channel, signs, disregarded);
+    Runnable onEnd = () -> paths.start("reconnect", () -> reconnectAfterCut(channel));
+    Runnable watch = () -> CutWatch.join(paths, address, isSilent, onEnd);
     ping.thenRun(paths.environment.after(paths.roundTrips(), watch)::cancel);
   }
 
@@ -262,13 +264,8 @@ final class PeerPath extends Channel {
   }
 
   /** Hearing the old one is not enough: each direction of a connection backs off by itself. */
-  private void reconnectAfterCut(PeerChannel old, long signs, long disregarded) {
-    try {
-      if (!CutWatch.awaitEnd(paths, address, () -> isWorthWatching(old, signs, disregarded))
-          || !isInUse(old)) {
-        return;
-      }
-    } catch (InterruptedException e) {
+  private void reconnectAfterCut(PeerChannel old) {
+    if (!isInUse(old)) {
       return;
     }
     CompletableFuture<Echo> overTheOld = old.ping(paths.timeouts.call());

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.grpc.CallOptions;
+import io.grpc.Channel;
 import io.grpc.ClientCall;
 import io.grpc.ConnectivityState;
 import io.grpc.Metadata;
@@ -12,9 +13,11 @@ import io.refloat.environment.Timeouts;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.HeldTime;
 import io.refloat.protocol.MuteChannel;
+import io.refloat.protocol.SecondPath;
 import io.refloat.protocol.data.DataGrpc;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -124,6 +127,35 @@ class SilentPathTest {
     assertThat(time.takeThreads(WATCH)).hasSize(1);
   }
 
+  @Test
+  void twoPathsToOnePeerShareAWatchAndBothHearOfTheCutsEnd() {
+    assertThatThrownBy(this::fillBacklog).isInstanceOf(SocketTimeoutException.class);
+    SecondPath second = paths.openSecond(peer, paths.channels);
+    second.noteHeard();
+    connect();
+    call();
+    callOn(second.channel());
+    tick(2);
+    afterKnock = this::emptyBacklog;
+
+    assertThat(time.takeThreads(WATCH)).singleElement().satisfies(Runnable::run);
+
+    assertThat(time.takeThreads("reconnect")).hasSize(2);
+  }
+
+  private void emptyBacklog() {
+    try {
+      door.setSoTimeout(1);
+      while (true) {
+        door.accept().close();
+      }
+    } catch (SocketTimeoutException e) {
+      // It is empty.
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   /** A port with a full backlog drops new connections' packets, as a lost machine does. */
   private void fillBacklog() throws IOException {
     while (true) {
@@ -139,7 +171,11 @@ class SilentPathTest {
   }
 
   private ClientCall<?, ?> call() {
-    var call = paths.to(peer).newCall(DataGrpc.getReadMethod(), CallOptions.DEFAULT);
+    return callOn(paths.to(peer));
+  }
+
+  private static ClientCall<?, ?> callOn(Channel path) {
+    var call = path.newCall(DataGrpc.getReadMethod(), CallOptions.DEFAULT);
     call.start(new ClientCall.Listener<>() {}, new Metadata());
     return call;
   }
