@@ -40,6 +40,15 @@ public final class RowKeys {
     if (Arrays.compareUnsigned(bytes(0), key) >= 0) {
       return OptionalLong.empty();
     }
+    if (key.length <= DIGITS) {
+      // A map has a key for each shard, and the search below formats 64 rows for each.
+      byte[] padded = Arrays.copyOf(key, DIGITS);
+      Arrays.fill(padded, key.length, DIGITS, (byte) '0');
+      OptionalLong first = parse(padded);
+      if (first.isPresent()) {
+        return OptionalLong.of(first.getAsLong() - 1);
+      }
+    }
     long row = 0;
     for (long bit = Long.MIN_VALUE; bit != 0; bit >>>= 1) {
       if (Arrays.compareUnsigned(bytes(row | bit), key) < 0) {

@@ -18,6 +18,7 @@ import io.refloat.environment.Environment;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -43,8 +44,11 @@ final class BulkRows {
   private final SplittableRandom random;
   private final List<Written> fills = new CopyOnWriteArrayList<>();
 
-  /** How one member's part of a fill went. The rows that it names were not acknowledged. */
-  record Sent(int rows, int[] failed, int[] refused) {}
+  /**
+   * How one member's part of a fill went. The rows that it names were not acknowledged, and the
+   * batches that it names were never sent.
+   */
+  record Sent(int rows, int[] failed, int[] refused, int[] skippedBatches) {}
 
   /** What follows when every row of a batch has failed. */
   private enum Refusals {
@@ -68,19 +72,36 @@ final class BulkRows {
   /** Returns how many rows of the team's were acknowledged, and throws if a whole batch fails. */
   long fill(List<Shares> groups, long rowsEach, int rowBytes, Writers writers)
       throws InterruptedException {
-    Written written = begin(groups, rowsEach, rowBytes);
+    List<Long> rows = Collections.nCopies(groups.size(), rowsEach);
+    return fill(begin(groups, rows, rowBytes), writers, Refusals.END_THE_FILL, () -> false);
+  }
+
+  /** The same, but it is heedless of refusals, and sends no batch once it has had enough. */
+  long fill(
+      List<Shares> groups, List<Long> rows, int rowBytes, Writers writers, BooleanSupplier enough)
+      throws InterruptedException {
+    return fill(begin(groups, rows, rowBytes), writers, Refusals.ARE_IGNORED, enough);
+  }
+
+  private long fill(Written written, Writers writers, Refusals refusals, BooleanSupplier enough)
+      throws InterruptedException {
     team.agree("the rows of a fill", Integer.toHexString(written.fill.fingerprint()));
-    Fill.Part part = written.fill.partOf(team.member(), team.size());
+    Fill.Part part = written.partOf(team.member());
     int batches = Math.ceilDiv(part.size(), writers.batchRows());
     Workers.run(
         environment,
         "fill",
         Math.min(writers.threads(), batches),
         batches,
-        turn ->
-            written.sendBatch(
-                table, part, writers.batchAt(turn, batches), writers, Refusals.END_THE_FILL));
-    written.settle(team.gather("the end of a fill", Sent.class, List.of(written.sent())));
+        turn -> {
+          int batch = writers.batchAt(turn, batches);
+          if (enough.getAsBoolean()) {
+            written.skip(batch);
+          } else {
+            written.sendBatch(table, part, batch, writers, refusals);
+          }
+        });
+    written.settle(team.gather("the end of a fill", Sent.class, List.of(written.sent())), writers);
     return (long) written.fill.size() - written.failed.cardinality();
   }
 
@@ -97,7 +118,7 @@ final class BulkRows {
       BooleanSupplier stopping,
       LongAdder done)
       throws InterruptedException {
-    Written written = begin(List.of(shares), rows, rowBytes);
+    Written written = begin(List.of(shares), List.of((long) rows), rowBytes);
     // A row that is never sent must be as absent as one that was refused.
     written.failed.set(0, rows);
     written.refused.set(0, rows);
@@ -115,9 +136,9 @@ final class BulkRows {
     written.settled = true;
   }
 
-  private synchronized Written begin(List<Shares> groups, long rowsEach, int rowBytes) {
+  private synchronized Written begin(List<Shares> groups, List<Long> rows, int rowBytes) {
     Preconditions.checkState(fills.size() < Fill.MAX_FILLS, "too many fills");
-    fills.add(new Written(new Fill(fills.size(), groups, rowsEach), rowBytes));
+    fills.add(new Written(fills.size(), new Fill(fills.size(), groups, rows), rowBytes));
     return fills.getLast();
   }
 
@@ -167,8 +188,15 @@ final class BulkRows {
     return new Walk(firstRow);
   }
 
+  private static int[] numbersOf(Fill.Part part, int batch, Writers writers) {
+    long from = (long) batch * writers.batchRows();
+    return LongStream.range(from, Math.min(from + writers.batchRows(), part.size()))
+        .mapToInt(writers.order() == Writers.Order.SCATTERED ? part::numberAtTurn : part::numberAt)
+        .toArray();
+  }
+
   /** A bulk row's write is named after the row, by a number that does not compress. */
-  private static long numberFor(long row) {
+  static long numberFor(long row) {
     return RowFormat.Shape.ONE_CELL.number(1 + (new SplittableRandom(row).nextLong() >>> 5));
   }
 
@@ -178,26 +206,32 @@ final class BulkRows {
     final RowFormat format;
     final BitSet failed = new BitSet();
     final BitSet refused = new BitSet();
+    private final int ordinal;
+    private final BitSet skippedBatches = new BitSet();
     private int rowsSent;
 
     /** Once set, the bits are final and may be read without the lock. */
     volatile boolean settled;
 
-    Written(Fill fill, int rowBytes) {
+    Written(int ordinal, Fill fill, int rowBytes) {
+      this.ordinal = ordinal;
       this.fill = fill;
       this.rowBytes = rowBytes;
       this.format = ledger.format.withRowBytes(rowBytes);
     }
 
+    /** The parts go round from fill to fill, so a slow member does not always starve one server. */
+    Fill.Part partOf(int member) {
+      return fill.partOf((member + ordinal) % team.size(), team.size());
+    }
+
+    synchronized void skip(int batch) {
+      skippedBatches.set(batch);
+    }
+
     /** Returns how many rows were acknowledged. */
     int sendBatch(Table through, Fill.Part part, int batch, Writers writers, Refusals refusals) {
-      int batchRows = writers.batchRows();
-      long from = (long) batch * batchRows;
-      int[] numbers =
-          LongStream.range(from, Math.min(from + batchRows, part.size()))
-              .mapToInt(
-                  writers.order() == Writers.Order.SCATTERED ? part::numberAtTurn : part::numberAt)
-              .toArray();
+      int[] numbers = numbersOf(part, batch, writers);
       List<RowChange> changes =
           Arrays.stream(numbers)
               .mapToLong(fill::row)
@@ -228,16 +262,31 @@ final class BulkRows {
     }
 
     synchronized Sent sent() {
-      return new Sent(rowsSent, failed.stream().toArray(), refused.stream().toArray());
+      return new Sent(
+          rowsSent,
+          failed.stream().toArray(),
+          refused.stream().toArray(),
+          skippedBatches.stream().toArray());
     }
 
-    synchronized void settle(List<Sent> parts) {
-      long rows = parts.stream().mapToLong(Sent::rows).sum();
-      Preconditions.checkState(rows == fill.size(), "%s of %s rows were sent", rows, fill.size());
-      for (Sent part : parts) {
-        Arrays.stream(part.failed()).forEach(failed::set);
-        Arrays.stream(part.refused()).forEach(refused::set);
+    /** A row that was never sent must be as absent as one that was refused. */
+    synchronized void settle(List<Sent> parts, Writers writers) {
+      long rows = 0;
+      for (int member = 0; member < parts.size(); member++) {
+        Sent sent = parts.get(member);
+        rows += sent.rows();
+        Arrays.stream(sent.failed()).forEach(failed::set);
+        Arrays.stream(sent.refused()).forEach(refused::set);
+        Fill.Part part = partOf(member);
+        for (int batch : sent.skippedBatches()) {
+          for (int number : numbersOf(part, batch, writers)) {
+            failed.set(number);
+            refused.set(number);
+            rows++;
+          }
+        }
       }
+      Preconditions.checkState(rows == fill.size(), "%s of %s rows were sent", rows, fill.size());
       settled = true;
     }
   }

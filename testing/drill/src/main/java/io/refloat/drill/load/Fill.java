@@ -5,6 +5,7 @@ import io.refloat.drill.history.RangeIndex;
 import io.refloat.drill.history.RowRange;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,9 +31,15 @@ final class Fill {
 
   /** Gives each group of ranges {@code rowsEach} rows. */
   Fill(int fill, List<Shares> groups, long rowsEach) {
+    this(fill, groups, Collections.nCopies(groups.size(), rowsEach));
+  }
+
+  Fill(int fill, List<Shares> groups, List<Long> rowsOfEach) {
     tag = RowKind.BULK.rowAt((long) fill << RowKind.BITS);
     Map<RowRange, Long> counts = new LinkedHashMap<>();
-    groups.forEach(group -> counts.putAll(group.deal(rowsEach)));
+    for (int group = 0; group < groups.size(); group++) {
+      counts.putAll(groups.get(group).deal(rowsOfEach.get(group)));
+    }
     counts.values().removeIf(count -> count == 0);
     ranges = new RangeIndex(counts.keySet());
     firstNumbers = new int[counts.size() + 1];

@@ -29,8 +29,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -56,8 +59,8 @@ public final class Load implements AutoCloseable {
   private static final int STRAIGHT_ROWS = 4;
   private static final int CHECK_THREADS = 8;
 
-  /** A tenth of a read lease. The check cannot see a violation that is shorter than the error. */
-  private static final Duration WORST_CLOCK_ERROR = Duration.ofMillis(5);
+  /** A read lease. Calls are widened by the error, which hides any violation that is shorter. */
+  private static final Duration WORST_CLOCK_ERROR = Duration.ofMillis(50);
 
   private final Environment environment;
   private final RefloatClient client;
@@ -136,9 +139,12 @@ public final class Load implements AutoCloseable {
   }
 
   public static void createTable(Admin admin, LoadPlan plan) {
-    admin.run(
-        OperationRequest.createTable(
-            plan.table(), plan.schema().families(), OperationRequest.evenHexSplits(plan.shards())));
+    admin.run(creation(plan));
+  }
+
+  public static OperationRequest creation(LoadPlan plan) {
+    return OperationRequest.createTable(
+        plan.table(), plan.schema().families(), OperationRequest.evenHexSplits(plan.shards()));
   }
 
   private int ownPartOf(int writesPerSecond) {
@@ -198,6 +204,15 @@ public final class Load implements AutoCloseable {
   }
 
   /**
+   * The same with some number of rows for each group. What is left at {@code enough} is not sent.
+   */
+  public long fill(
+      List<Shares> groups, List<Long> rows, int rowBytes, Writers writers, BooleanSupplier enough)
+      throws InterruptedException {
+    return bulk.fill(groups, rows, rowBytes, writers, enough);
+  }
+
+  /**
    * Picks a row that a fill put in {@code range}, if there is one. The result gets that row when
    * asked to, checks it, and gives how long the answer took.
    */
@@ -213,6 +228,11 @@ public final class Load implements AutoCloseable {
     hasTraffic = true;
     traffic.start(crew, ownPartOf(plan.writesPerSecond()), Long.MAX_VALUE, random);
     expiring.start(crew, ownPartOf(plan.writesPerSecond()), spread, random);
+  }
+
+  /** While it is paused, the writes and reads that fall due are left out. */
+  public void pauseTraffic(boolean paused) {
+    crew.pause(paused);
   }
 
   /** For a cluster that may have been off, and so expires cells late. Called before any scan. */
@@ -338,10 +358,24 @@ public final class Load implements AutoCloseable {
     return new Canaries(environment, ranges, requests, expiring, ledger, random);
   }
 
+  /** Plants the canaries of one range in the background. For any thread. */
+  public Function<RowRange, CompletableFuture<Canaries>> planter() {
+    return planterThrough(requests);
+  }
+
   /** The same, to be probed through a client that carries none of the load. */
-  public Canaries plantCanaries(List<RowRange> ranges, RefloatClient prober) {
-    var own = new Requests(List.of(prober.table(plan.table())), ledger, bulk);
-    return new Canaries(environment, ranges, own, expiring, ledger, random);
+  public Function<RowRange, CompletableFuture<Canaries>> planter(RefloatClient prober) {
+    return planterThrough(new Requests(List.of(prober.table(plan.table())), ledger, bulk));
+  }
+
+  private Function<RowRange, CompletableFuture<Canaries>> planterThrough(Requests through) {
+    var seeds = new Random(random.nextLong());
+    return range -> {
+      var own = new SplittableRandom(seeds.nextLong());
+      return CompletableFuture.supplyAsync(
+          () -> new Canaries(environment, List.of(range), through, expiring, ledger, own),
+          work -> environment.start("canary", work));
+    };
   }
 
   /** Shards may be offline in this window, in which the faults left too little to serve with. */
@@ -368,16 +402,21 @@ public final class Load implements AutoCloseable {
           "member %d's clock may have been wrong by %s".formatted(team.member(), clockError);
       ledger.violations.add(new Violation(Promise.DECIDED, summary, List.of()));
     }
-    team.meet("the end of the traffic");
+    long worstError = team.max("the end of the traffic", clockError.toNanos());
     if (team.size() > 1) {
       // So that whatever is read from now on is plainly later than every write, by any clock.
-      environment.sleep(WORST_CLOCK_ERROR.multipliedBy(4));
+      environment.sleep(Duration.ofNanos(4 * Math.max(worstError, WORST_CLOCK_ERROR.toNanos())));
     }
   }
 
   /** Stops, and gives what this member has recorded, unchecked. */
   public LoadReport stopAndLook() throws InterruptedException {
     stop();
+    return look();
+  }
+
+  /** The same while the load goes on, so without the calls that have yet to be answered. */
+  public LoadReport look() {
     return new LoadReport(
         List.of(),
         acknowledgedWrites(),

@@ -5,6 +5,7 @@ import io.refloat.drill.history.History;
 import io.refloat.drill.history.Latencies;
 import io.refloat.drill.history.Outage;
 import io.refloat.drill.history.RangeIndex;
+import io.refloat.drill.history.Recorder;
 import io.refloat.drill.history.RowRange;
 import io.refloat.drill.history.TableCall;
 import io.refloat.drill.history.Violation;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -52,6 +54,20 @@ public record LoadReport(
   /** For example {@code latencies(call -> call.kind().writes() && window.overlaps(call))}. */
   public Latencies latencies(Predicate<Call> chosen) {
     return Latencies.of(history, call -> chosen.test(call) && !isOfAFullScan(call));
+  }
+
+  /** With only the calls that were due or waiting in {@code window}. The onlooker sees all. */
+  public LoadReport within(Window window, Consumer<Call> onlooker) {
+    Recorder part = Recorder.inMemory(() -> 0);
+    history.forEach(
+        call -> {
+          onlooker.accept(call);
+          if (call.due() <= window.to() && call.returned() >= window.from()) {
+            part.add(call);
+          }
+        });
+    return new LoadReport(
+        violations, acknowledgedWrites, operations, unasked, part.finish(), fullScans);
   }
 
   /** The latencies, during {@code window}, of the calls that touched none of {@code orphans}. */

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
@@ -140,6 +141,16 @@ final class Meeting implements Team, AutoCloseable {
   @Override
   public Duration clockError() {
     return clock.error();
+  }
+
+  @Override
+  public int waiting() {
+    return post.early();
+  }
+
+  @Override
+  public Optional<String> awaited() {
+    return post.awaited();
   }
 
   @Override

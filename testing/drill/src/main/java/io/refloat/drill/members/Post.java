@@ -7,6 +7,7 @@ import io.refloat.protocol.Network;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -14,6 +15,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Carries a member's calls to the others, trying until they arrive, and keeps their letters. */
 final class Post {
@@ -27,6 +29,7 @@ final class Post {
   private final Map<Slot, CompletableFuture<Letter>> inbox = new ConcurrentHashMap<>();
   private final Queue<CompletableFuture<?>> outbox = new ConcurrentLinkedQueue<>();
   private volatile boolean closed;
+  private volatile @Nullable Letter lastSent;
 
   private record Slot(int step, int member) {}
 
@@ -71,18 +74,36 @@ final class Post {
 
   /** Sends this member's letter, and gives everybody's of the same step. */
   List<Letter> exchange(Letter own, Duration patience) throws InterruptedException {
+    lastSent = own;
     receive(own);
     tellOthers(Wire.TELL, own);
     List<CompletableFuture<Letter>> letters =
         members().mapToObj(member -> slot(own.step(), member)).toList();
     if (!allEndWithin(letters, patience)) {
-      List<String> missing =
-          members().filter(it -> !letters.get(it).isDone()).mapToObj(roster::nameOf).toList();
       throw new IllegalStateException(
           "waited %d s in vain at '%s' for %s"
-              .formatted(patience.toSeconds(), own.topic(), String.join(", ", missing)));
+              .formatted(
+                  patience.toSeconds(), own.topic(), String.join(", ", missingAt(own.step()))));
     }
     return letters.stream().map(CompletableFuture::join).toList();
+  }
+
+  /** How many letters of the next step are here. */
+  int early() {
+    Letter own = lastSent;
+    return own == null ? 0 : roster.addresses().size() - missingAt(own.step() + 1).size();
+  }
+
+  Optional<String> awaited() {
+    Letter own = lastSent;
+    List<String> missing = own == null ? List.of() : missingAt(own.step());
+    return own == null || missing.isEmpty()
+        ? Optional.empty()
+        : Optional.of("at '%s' for %s".formatted(own.topic(), String.join(", ", missing)));
+  }
+
+  private List<String> missingAt(int step) {
+    return members().filter(it -> !slot(step, it).isDone()).mapToObj(roster::nameOf).toList();
   }
 
   /** Gives what has been sent a little time to arrive. */

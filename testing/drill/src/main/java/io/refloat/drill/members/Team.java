@@ -8,6 +8,7 @@ import io.refloat.protocol.Network;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -64,6 +65,16 @@ public interface Team {
    * @param error of this member's clock, while the order of its calls mattered
    */
   History pool(Recorder recorder, Duration error) throws InterruptedException;
+
+  /** How many others are at the meeting to which this member has yet to come. For any thread. */
+  default int waiting() {
+    return 0;
+  }
+
+  /** For whom this member waits at a meeting, if it does. For any thread. */
+  default Optional<String> awaited() {
+    return Optional.empty();
+  }
 
   default boolean isFirst() {
     return member() == 0;

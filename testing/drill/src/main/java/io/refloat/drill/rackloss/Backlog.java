@@ -1,8 +1,10 @@
 package io.refloat.drill.rackloss;
 
+import com.google.common.base.Preconditions;
 import io.refloat.drill.DrillRun;
 import io.refloat.drill.load.Shares;
 import io.refloat.drill.load.Writers;
+import io.refloat.drill.members.Stragglers;
 import io.refloat.drill.rackloss.RackLossPlan.Fault;
 import io.refloat.drill.stage.Session;
 import io.refloat.drill.stage.Session.Holding;
@@ -16,10 +18,14 @@ import io.refloat.protocol.admin.ServerStatus;
 import io.refloat.protocol.control.InspectReply;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** Builds up unflushed log on servers, by writing to them while their flushes are held back. */
 final class Backlog {
@@ -34,6 +40,12 @@ final class Backlog {
   /** On a cluster that somebody else set up, so that a wrong setting shows early. */
   private static final int FEWEST_ROUNDS_OUTSIDE = 6;
 
+  /** Once nine tenths of the servers are full. */
+  private static final int ROUNDS_FOR_THE_LAST = 2;
+
+  private static final int TRIES = 3;
+  private static final int WRITERS_PER_SERVER = 64;
+
   private final DrillRun run;
   private final RackLossPlan plan;
   private final Site site;
@@ -46,6 +58,9 @@ final class Backlog {
    * @param lostShares how each lost server's rows were spread over its shards
    */
   record Built(List<Shares> lostShares, long writesPerS, Optional<Usage> usage) {}
+
+  /** One server between two rounds. */
+  record Gauge(boolean answered, long edits, long rowsLacking) {}
 
   /** Builds it on those of {@code servers} that the shape gives a log. */
   Backlog(DrillRun run, RackLossPlan plan, Site site, List<ServerStatus> servers) {
@@ -96,13 +111,18 @@ final class Backlog {
         "-Dio.netty.eventLoopThreads=4");
   }
 
-  Built build(WarmUp warmUp) throws InterruptedException {
+  /** A flush in the {@code first} log of a cluster that somebody else set up ends the drill. */
+  Built build(WarmUp warmUp, boolean first) throws InterruptedException {
     var random = new SplittableRandom(~run.seed());
     var shares = new ArrayList<Shares>();
     var lostShares = new ArrayList<Shares>();
     for (Holding holding : session.holdingsOf(carriers)) {
       Shares own = plan.log().skew().over(holding.shards(), random);
       if (site.lostNodes().contains(holding.server())) {
+        if (own.ranges().isEmpty() && isOutside()) {
+          shares.add(own);
+          continue;
+        }
         if (own.ranges().isEmpty()) {
           throw new IllegalStateException(holding.server() + " was given no shard to lose");
         }
@@ -113,7 +133,7 @@ final class Backlog {
     }
     Optional<Usage> before = site.usage();
     long from = session.load().now();
-    long written = fill(shares, warmUp);
+    long written = fill(shares, warmUp, first);
     long took = session.team().max("the time of the fill", session.load().now() - from);
     return new Built(
         lostShares,
@@ -125,58 +145,116 @@ final class Backlog {
    * Fills in rounds, each sized by what the rows so far have really taken in the log. On machines
    * that are paid for, the warm-up overlaps the last of them.
    */
-  private long fill(List<Shares> shares, WarmUp warmUp) throws InterruptedException {
-    int rowBytes = plan.shape().load(run.seed()).withSchema(plan.schema()).bulkRowBytes();
+  private long fill(List<Shares> shares, WarmUp warmUp, boolean first) throws InterruptedException {
+    int rowBytes = rowBytes();
     long most = isOutside() ? wantedBytes() / rowBytes / FEWEST_ROUNDS_OUTSIDE : Long.MAX_VALUE;
-    long rows = wantedBytes() / rowBytes / 20 + 1;
+    List<Long> rows = Collections.nCopies(carriers.size(), wantedBytes() / rowBytes / 20 + 1);
+    List<Gauge> before = look();
     long written = 0;
-    for (int round = 0; round < ROUNDS && rows > 0; round++) {
-      run.step("writing %,d rows to each of %d servers".formatted(rows, carriers.size()));
-      long before = session.team().fromFirst("the edits", Long.class, () -> editsOf(inspect()));
-      long expected = before + rows * carriers.size();
+    int extraRounds = 0;
+    for (int round = 0; round < ROUNDS && extraRounds <= ROUNDS_FOR_THE_LAST; round++) {
+      long largest = Collections.max(rows);
       long from = session.load().now();
-      written += session.load().fill(shares, rows, rowBytes, Writers.BATCHED);
-      long lacking = session.team().fromFirst("the backlog", Long.class, () -> look(expected));
+      long added = write(shares, rows, rowBytes, extraRounds > 0);
+      written += added;
+      List<Gauge> after = look();
+      if (hasFlushed(before, added, after) && (first || !isOutside())) {
+        // A local cluster flushes only if it was not started for the drill. The figures show that.
+        Preconditions.checkState(
+            !isOutside(),
+            "a server that is to build up log has flushed; start it with --flush-memory-mb,"
+                + " --flush-log-mb and --flush-shard-mb well above the log, and a heap to match");
+        break;
+      }
+      before = after;
+      List<Long> lacking =
+          IntStream.range(0, carriers.size())
+              .mapToObj(it -> shares.get(it).ranges().isEmpty() ? 0 : after.get(it).rowsLacking())
+              .toList();
+      long unfinished = lacking.stream().filter(it -> it > 0).count();
       if (isOutside()) {
         long nanosPerRow =
-            session.team().max("the fill's pace", session.load().now() - from) / rows;
-        warmUp.beginIfFillEndsIn(Duration.ofNanos(nanosPerRow * Math.max(lacking, 0)));
+            session.team().max("the fill's pace", session.load().now() - from) / largest;
+        long typical = lacking.stream().sorted().toList().get(lacking.size() / 2);
+        warmUp.beginIfFillEndsIn(Duration.ofNanos(nanosPerRow * typical));
+        extraRounds += unfinished <= carriers.size() / 10 ? 1 : 0;
       }
-      rows = Math.min(lacking, most);
+      if (unfinished == 0) {
+        break;
+      }
+      rows = lacking.stream().map(it -> Math.min(it, most)).toList();
     }
     return written;
   }
 
-  /** Gives how many more rows each server is to get. */
-  private long look(long expectedEdits) {
-    List<InspectReply> servers = inspect();
+  /** Outside, what a slow member leaves is dealt out again in the next round. */
+  private long write(List<Shares> shares, List<Long> rows, int rowBytes, boolean forTheLast)
+      throws InterruptedException {
+    int servers = (int) rows.stream().filter(it -> it > 0).count();
+    run.step(
+        "writing up to %,d rows to each of %d servers".formatted(Collections.max(rows), servers));
+    int threads = Math.ceilDiv(WRITERS_PER_SERVER * servers, session.team().size());
+    var writers =
+        new Writers(Math.min(threads, Writers.BATCHED.threads()), Writers.BATCHED.batchRows());
+    var stragglers = new Stragglers(session.team());
+    long end = session.load().now() + site.patience().toNanos();
+    BooleanSupplier enough =
+        () -> stragglers.getAsBoolean() || (forTheLast && session.load().now() > end);
+    return session.load().fill(shares, rows, rowBytes, writers, enough);
+  }
+
+  /** Whatever the settings, a few hot shards flush for the sake of their reads. */
+  private static boolean hasFlushed(List<Gauge> before, long added, List<Gauge> after) {
+    return after.stream().allMatch(Gauge::answered)
+        && editsOf(after) < (editsOf(before) + added) / 10 * 9;
+  }
+
+  private List<Gauge> look() throws InterruptedException {
+    return session
+        .team()
+        .gather("the backlog", Gauge.class, session.team().isFirst() ? inspect() : List.of());
+  }
+
+  /** A server that has been evicted has lost its shards, so nothing more is written for it. */
+  private List<Gauge> inspect() {
+    List<InspectReply> servers =
+        isOutside() ? askTheLiving() : session.inspector().requireAll(carriers);
     long bytes = servers.stream().mapToLong(InspectReply::getUnflushedBytes).sum();
     long unsplit = servers.stream().mapToLong(InspectReply::getUnsplitBytes).sum();
-    long edits = editsOf(servers);
+    long least = servers.stream().mapToLong(InspectReply::getUnflushedBytes).min().orElse(0);
     run.step(
-        "they hold %,d MB of log (%,d MB unsplit) and %,d edits"
-            .formatted(bytes >> 20, unsplit >> 20, edits));
-    // Whatever the settings, a few hot shards flush for the sake of their reads.
-    boolean flushed = edits < expectedEdits / 10 * 9;
-    if (flushed && isOutside()) {
-      throw new IllegalStateException(
-          "a server that is to build up log has flushed; start it with --flush-memory-mb,"
-              + " --flush-log-mb and --flush-shard-mb well above the log, and a heap to match");
-    }
+        "%d of %d servers answer, and hold %,d MB of log (%,d MB unsplit); the least has %,d"
+            .formatted(servers.size(), carriers.size(), bytes >> 20, unsplit >> 20, least >> 20));
     if (plan.log().unsplit() && isOutside() && unsplit < bytes / 10 * 9) {
       throw new IllegalStateException(
           "the log is being split ahead; start the servers with --split-ahead-kb=0");
     }
-    // A local cluster flushes only if it was not started for the drill. The figures show that.
-    return flushed ? 0 : servers.stream().mapToLong(this::rowsLacking).max().orElse(0);
+    var byName = new HashMap<String, Gauge>();
+    for (InspectReply it : servers) {
+      byName.put(
+          it.getName(), new Gauge(true, it.getUnflushedEdits(), Math.max(rowsLacking(it), 0)));
+    }
+    var silent = new Gauge(false, 0, 0);
+    return carriers.stream().map(it -> byName.getOrDefault(it.getName(), silent)).toList();
   }
 
-  private List<InspectReply> inspect() {
-    return session.inspector().requireAll(carriers);
+  /** Only the coordinator's word counts as death. A call may fail for this member's own reasons. */
+  private List<InspectReply> askTheLiving() {
+    var replies = new ArrayList<InspectReply>();
+    var missing = new ArrayList<>(carriers);
+    for (int tries = 0; tries < TRIES && !missing.isEmpty(); tries++) {
+      List<Long> live = session.liveServers().stream().map(ServerStatus::getIncarnation).toList();
+      missing.removeIf(it -> !live.contains(it.getIncarnation()));
+      for (InspectReply reply : session.inspector().survey(missing, site.patience())) {
+        replies.add(reply);
+        missing.removeIf(it -> it.getIncarnation() == reply.getIncarnation());
+      }
+    }
+    return replies;
   }
 
-  private static long editsOf(List<InspectReply> servers) {
-    return servers.stream().mapToLong(InspectReply::getUnflushedEdits).sum();
+  private static long editsOf(List<Gauge> servers) {
+    return servers.stream().mapToLong(Gauge::edits).sum();
   }
 
   private boolean isOutside() {
@@ -189,12 +267,16 @@ final class Backlog {
     // A server counts a change of many cells as one edit.
     int cells = plan.schema().rows().cellsPerRow();
     long wantedEdits = tiny ? plan.log().mb() * EDITS_PER_MB_AT_TIDEWELL / cells : 0;
-    long bytesPerEdit = Math.max(server.getUnflushedBytes() / Math.max(edits, 1), 1);
+    long bytesPerEdit = edits == 0 ? rowBytes() : Math.max(server.getUnflushedBytes() / edits, 1);
     long bytesLacking = wantedBytes() - server.getUnflushedBytes();
     return Math.max(wantedEdits - edits, Math.ceilDiv(bytesLacking, bytesPerEdit));
   }
 
   private long wantedBytes() {
     return (long) plan.log().mb() << 20;
+  }
+
+  private int rowBytes() {
+    return plan.shape().load(run.seed()).withSchema(plan.schema()).bulkRowBytes();
   }
 }

@@ -22,15 +22,19 @@ import java.util.stream.Stream;
 final class Blackout {
   private static final Duration PROMISED = Duration.ofSeconds(60);
 
+  private final Casualties casualties;
   private final List<Fall> falls;
   private final List<Orphan> orphans;
   private final Recoveries recoveries;
   private final List<Work> survivorsWork;
   private final LongSummaryStatistics faults;
 
-  Blackout(List<Fall> falls, Recoveries recoveries, List<Work> survivorsWork) {
-    this.falls = falls;
-    this.recoveries = recoveries;
+  Blackout(Casualties casualties, Recoveries all, List<Work> survivorsWork) {
+    this.casualties = casualties;
+    falls = casualties.falls();
+    List<Long> lost = victimsOf(falls).stream().map(Victim::incarnation).toList();
+    List<Times> own = all.servers().stream().filter(it -> lost.contains(it.incarnation())).toList();
+    recoveries = new Recoveries(own, all.reigns(), all.isOnlyTable());
     this.survivorsWork = survivorsWork;
     faults = falls.stream().mapToLong(Fall::faultNanos).summaryStatistics();
     orphans =
@@ -45,6 +49,10 @@ final class Blackout {
     var byName = new TreeMap<String, Victim>();
     falls.forEach(fall -> byName.putIfAbsent(fall.victim().name(), fall.victim()));
     return List.copyOf(byName.values());
+  }
+
+  Casualties casualties() {
+    return casualties;
   }
 
   List<Victim> victims() {

@@ -43,12 +43,26 @@ record Experience(
     List<Latencies> seconds) {
   static final Duration SAMPLE = Duration.ofSeconds(2);
 
-  static Experience of(Team team, LoadReport own, Strike.Result strike, Window back)
+  /** Further than any figure does. */
+  private static final Duration LOOKS_BACK = Duration.ofSeconds(10);
+
+  static Experience of(Team team, LoadReport whole, Strike.Result strike, Window back)
       throws InterruptedException {
     Blackout blackout = strike.blackout();
     long returnNanos = back.from();
     Window window = blackout.window();
     List<RowRange> orphans = blackout.orphans().stream().map(Fall.Orphan::rows).toList();
+    // Each figure takes a pass, and a long drill's history has gigabytes.
+    var around = new Window(window.from() - LOOKS_BACK.toNanos(), back.to());
+    var refusedBefore = new AtomicLong();
+    LoadReport own =
+        whole.within(
+            around,
+            call -> {
+              if (call.outcome() == Call.Outcome.REFUSED && call.due() < window.from()) {
+                refusedBefore.incrementAndGet();
+              }
+            });
     var index = new RangeIndex(orphans);
     Predicate<Call> before = returnedJustBefore(window.from());
     List<Latencies> sums =
@@ -72,7 +86,7 @@ record Experience(
         blackout.sinceFault(team.max("the last answer", lastAnswer(own, window))),
         team.gather("the clients' waits", Long.class, strike.waits().longestNanos()),
         brownoutOf(team, own, new Window(window.from(), returnNanos)),
-        team.sum("the refusals before", refused(own, Long.MIN_VALUE, window.from())),
+        team.sum("the refusals before", refusedBefore.get()),
         team.sum("the refusals", refused(own, window.from(), returnNanos)),
         team.sum("each second", Aftermath.secondsOf(own.history(), window, returnNanos)));
   }

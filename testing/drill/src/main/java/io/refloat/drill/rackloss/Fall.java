@@ -4,6 +4,7 @@ import io.refloat.drill.history.RowRange;
 import io.refloat.drill.load.Canaries.Answers;
 import io.refloat.protocol.control.InspectReply;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,10 @@ record Fall(Victim victim, long faultNanos, long probedNanos, List<Orphan> orpha
       return answers.rows();
     }
 
+    long firstAnswerNanos() {
+      return Math.min(answers.getNanos(), Math.min(answers.scanNanos(), answers.writeNanos()));
+    }
+
     long backNanos() {
       return answers.outage().window().to();
     }
@@ -44,5 +49,9 @@ record Fall(Victim victim, long faultNanos, long probedNanos, List<Orphan> orpha
 
   long lastBackNanos() {
     return orphans.stream().mapToLong(Orphan::backNanos).max().orElse(faultNanos);
+  }
+
+  Fall with(Predicate<Orphan> chosen) {
+    return new Fall(victim, faultNanos, probedNanos, orphans.stream().filter(chosen).toList());
   }
 }

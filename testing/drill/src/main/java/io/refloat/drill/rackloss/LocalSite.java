@@ -119,6 +119,12 @@ final class LocalSite implements Site {
     return stage;
   }
 
+  /** Longer than a client waits, so nothing is left behind. */
+  @Override
+  public Duration patience() {
+    return Duration.ofMinutes(3);
+  }
+
   @Override
   public boolean isDoomed(ServerStatus server) {
     return lostNodes().contains(server.getName());
@@ -152,8 +158,9 @@ final class LocalSite implements Site {
   }
 
   @Override
-  public List<CompletableFuture<Fall>> lose(List<Probe> probes)
+  public List<CompletableFuture<Fall>> lose(List<Probe> all)
       throws InterruptedException, ExecutionException {
+    List<Probe> probes = all.stream().filter(it -> it.shards() > 0).toList();
     Node coordinator = stage.activeCoordinator();
     boolean killsCoordinator = loss.coordinator() == CoordinatorFate.KILLED_IN_MID_RECOVERY;
     List<Victim> victims =

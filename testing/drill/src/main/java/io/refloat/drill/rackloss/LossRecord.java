@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
+import java.util.function.LongFunction;
 
 /**
  * What a drill noted of one loss as it went, beside the load's record.
@@ -24,28 +25,42 @@ record LossRecord(
     long healthyEvicted,
     Window back) {
 
+  /** What is done while the lost nodes are on their way. */
+  interface Meanwhile {
+    void look(Team.Source<LossRecord> soFar) throws InterruptedException;
+  }
+
   /** Has the lost nodes return, which ends the loss. Takes the servers that were live before it. */
   static LossRecord bringBack(
       Site site,
       List<ServerStatus> servers,
       Backlog.Built backlog,
       Strike.Result strike,
-      List<Aftermath.Repair> repair)
+      List<Aftermath.Repair> repair,
+      Meanwhile meanwhile)
       throws IOException, InterruptedException, ExecutionException {
     Session session = site.session();
     Team team = session.team();
     long returnNanos = team.fromFirst("the end of the outage", Long.class, session.load()::now);
     strike.waits().endAt(returnNanos);
-    site.bringBack();
+    site.callBack();
     List<ServerStatus> healthy = servers.stream().filter(it -> !site.isDoomed(it)).toList();
-    long evicted = team.fromFirst("the evicted", Long.class, () -> session.countGone(healthy));
-    return new LossRecord(
-        site.lostNodes(),
-        backlog,
-        strike,
-        repair,
-        evicted,
-        new Window(returnNanos, session.load().now()));
+    LongFunction<LossRecord> record =
+        evicted ->
+            new LossRecord(
+                site.lostNodes(),
+                backlog,
+                strike,
+                repair,
+                evicted,
+                new Window(returnNanos, session.load().now()));
+    Team.Source<LossRecord> soFar =
+        () ->
+            record.apply(
+                team.fromFirst("the evicted", Long.class, () -> session.countGone(healthy)));
+    meanwhile.look(soFar);
+    site.bringBack();
+    return soFar.get();
   }
 
   LossRecord backUntil(long nanos) {
@@ -53,7 +68,7 @@ record LossRecord(
         lost, backlog, strike, repair, healthyEvicted, new Window(back.from(), nanos));
   }
 
-  /** All members call it together, each with its own record, once the load has stopped. */
+  /** All members call it together, each with its own record. Unanswered calls are not in that. */
   RackLossFigures figures(
       Session session, Setup setup, LoadReport own, List<Duration> probesOfSurvivors)
       throws InterruptedException {

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -18,9 +19,11 @@ import java.util.stream.Stream;
 public record Milestone(
     String event, int count, double firstS, double halfS, double p90S, double lastS) {
   /** In the order of the work. What did not happen, such as a takeover, is left out. */
-  static List<Milestone> timeline(Strike.Result strike, Experience load) {
+  static List<Milestone> timeline(Strike.Result strike, Optional<Duration> untilAllAnswered) {
     Blackout blackout = strike.blackout();
     var events = new LinkedHashMap<String, Stream<Long>>();
+    // The first of these is the fault itself, and would be left out.
+    events.put("server_last_heard", blackout.falls().stream().map(it -> it.faultNanos() + 1));
     events.put("probe_sent", blackout.falls().stream().map(Fall::probedNanos));
     events.put("catalog_leader_elected", strike.electionNanos().stream());
     events.put("coordinator_active", blackout.reigns().stream().map(Reign::fromNanos));
@@ -39,7 +42,8 @@ public record Milestone(
     events.put("heir_has_answered", blackout.survivorsWork().stream().map(Work::answeredNanos));
     events.put("shard_back", blackout.orphans().stream().map(Fall.Orphan::backNanos));
     events.put(
-        "backlog_answered", Stream.of(blackout.faultNanos() + load.untilAllAnswered().toNanos()));
+        "backlog_answered",
+        untilAllAnswered.stream().map(it -> blackout.faultNanos() + it.toNanos()));
     var timeline = new ArrayList<Milestone>();
     events.forEach(
         (event, nanos) -> {

@@ -6,11 +6,14 @@ import io.refloat.drill.stage.Usage;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.admin.ServerStatus;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Causes nothing. It prints READY when the rack should be taken away and RETURN when it should be
@@ -19,23 +22,30 @@ import java.util.stream.Stream;
 final class OutsideSite implements Site {
   private static final Duration AFTER_THE_RETURN = Duration.ofSeconds(10);
   private static final Duration POLL = Duration.ofMillis(500);
+  private static final Duration PATIENCE = Duration.ofSeconds(3);
+
+  /** Once nine tenths of the rack are back. */
+  private static final Duration FOR_THE_LAST = Duration.ofSeconds(15);
 
   private final DrillRun run;
   private final Session session;
   private final Outside outside;
   private final Duration afterTheReturn;
-  private final List<ServerStatus> doomed;
+  private final List<ServerStatus> late = new ArrayList<>();
+  private List<ServerStatus> doomed;
+  private @Nullable MapFollower map;
 
-  OutsideSite(DrillRun run, Session session, Outside outside, RackLossPlan.Timing timing) {
+  OutsideSite(DrillRun run, Session session, Outside outside, RackLossPlan.Timing timing)
+      throws InterruptedException {
     this.run = run;
     this.session = session;
     this.outside = outside;
     afterTheReturn =
         Stream.of(AFTER_THE_RETURN, timing.observe()).min(Comparator.naturalOrder()).orElseThrow();
-    List<ServerStatus> live = session.liveServers();
-    doomed = live.stream().filter(this::isDoomed).toList();
-    if (doomed.isEmpty() || doomed.size() == live.size()) {
-      List<String> racks = live.stream().map(ServerStatus::getRack).distinct().toList();
+    List<ServerStatus> all = session.agreeOnServers();
+    doomed = all.stream().filter(this::isDoomed).toList();
+    if (doomed.isEmpty() || doomed.size() == all.size()) {
+      List<String> racks = all.stream().map(ServerStatus::getRack).distinct().toList();
       throw new IllegalStateException(
           "the rack to lose must hold some servers but not all, and '%s' holds %d; they stand in %s"
               .formatted(outside.rack(), doomed.size(), racks));
@@ -45,6 +55,30 @@ final class OutsideSite implements Site {
   @Override
   public Session session() {
     return session;
+  }
+
+  @Override
+  public List<ServerStatus> servers() throws InterruptedException {
+    List<ServerStatus> all = session.agreeOnServers();
+    doomed = all.stream().filter(this::isDoomed).toList();
+    return all.stream()
+        .filter(it -> it.getState() == ServerStatus.State.LIVE || isDoomed(it))
+        .toList();
+  }
+
+  @Override
+  public Duration patience() {
+    return PATIENCE;
+  }
+
+  @Override
+  public void getReady() {
+    map = new MapFollower(session);
+  }
+
+  @Override
+  public Casualties sift(List<Fall> falls, Recoveries recoveries) {
+    return Casualties.of(falls, recoveries.servers(), recoveries.isOnlyTable());
   }
 
   @Override
@@ -74,8 +108,12 @@ final class OutsideSite implements Site {
 
   @Override
   public List<CompletableFuture<Fall>> lose(List<Probe> probes) throws InterruptedException {
+    MapFollower follower = Objects.requireNonNull(map);
+    follower.keepInStep(probes);
     List<CompletableFuture<Fall>> falls =
-        probes.stream().map(probe -> keep(new Vigil(run, session, probe))).toList();
+        probes.stream().map(probe -> keep(new Vigil(run, session, probe, doomed))).toList();
+    CompletableFuture.allOf(falls.toArray(CompletableFuture[]::new))
+        .whenComplete((_, _) -> follower.close());
     session.team().meet("the wait for the fault");
     run.step(
         "READY to lose %s and its %d servers, within %d s"
@@ -100,32 +138,64 @@ final class OutsideSite implements Site {
   }
 
   @Override
+  public void callBack() {
+    if (!outside.forReturn().isZero()) {
+      run.step(
+          "RETURN %s now, within %d s".formatted(outside.rack(), outside.forReturn().toSeconds()));
+    }
+  }
+
+  @Override
   public void bringBack() throws InterruptedException {
     if (outside.forReturn().isZero()) {
       return;
     }
-    long patience = outside.forReturn().toSeconds();
-    run.step("RETURN %s now, within %d s".formatted(outside.rack(), patience));
     long missing = session.team().fromFirst("the rack's return", Long.class, this::awaitReturn);
-    if (missing > 0) {
-      run.violations().add(missing + " lost servers had not joined again after " + patience + " s");
+    if (areMost(missing)) {
+      run.pass(
+          afterTheReturn,
+          "the lost servers are back" + (missing > 0 ? ", but for " + missing : ""));
     } else {
-      run.pass(afterTheReturn, "the lost servers are back");
+      long patience = outside.forReturn().toSeconds();
+      run.violations().add(missing + " lost servers had not joined again after " + patience + " s");
     }
   }
 
-  /** Gives how many did not return. */
+  /** Gives how many have not been seen live. */
   private long awaitReturn() throws InterruptedException {
     long deadline = session.load().now() + outside.forReturn().toNanos();
+    var missing = new ArrayList<>(doomed);
     while (true) {
       List<ServerStatus> live = session.liveServers();
-      long missing =
-          doomed.stream().filter(lost -> live.stream().noneMatch(it -> succeeds(it, lost))).count();
-      if (missing == 0 || session.load().now() > deadline) {
-        return missing;
+      if (missing.removeIf(lost -> live.stream().anyMatch(it -> succeeds(it, lost)))) {
+        run.step("  %d lost servers have yet to join again".formatted(missing.size()));
+      }
+      if (areMost(missing.size())) {
+        deadline = Math.min(deadline, session.load().now() + FOR_THE_LAST.toNanos());
+      }
+      if (missing.isEmpty() || session.load().now() > deadline) {
+        late.addAll(areMost(missing.size()) ? missing : List.of());
+        return missing.size();
       }
       Thread.sleep(POLL);
     }
+  }
+
+  /**
+   * Those that the drill went on without, and that are not live even now. The first member knows.
+   */
+  @Override
+  public List<String> neverReturned() {
+    List<ServerStatus> live = late.isEmpty() ? List.of() : session.liveServers();
+    return late.stream()
+        .filter(lost -> live.stream().noneMatch(it -> succeeds(it, lost)))
+        .map(ServerStatus::getName)
+        .distinct()
+        .toList();
+  }
+
+  private boolean areMost(long missing) {
+    return missing <= doomed.size() / 10;
   }
 
   private static boolean succeeds(ServerStatus server, ServerStatus lost) {

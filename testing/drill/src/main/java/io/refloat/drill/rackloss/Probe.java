@@ -1,63 +1,150 @@
 package io.refloat.drill.rackloss;
 
 import io.refloat.drill.history.RowRange;
-import io.refloat.drill.load.Canaries;
-import io.refloat.drill.load.Canaries.Answers;
-import io.refloat.drill.load.Load;
 import io.refloat.drill.rackloss.Fall.Orphan;
 import io.refloat.protocol.admin.ServerStatus;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * Finds out when some shards of one server are back. Its requests are sent once, and wait in an
- * ordinary client like any others. Each answer is timed as it arrives, so no figure depends on how
- * often anybody looks.
+ * Finds out when this member's part of one server's shards are back. Its requests are sent once,
+ * and wait in an ordinary client like any others. Each answer is timed as it arrives, so no figure
+ * depends on how often anybody looks. Safe from any thread.
  */
 final class Probe {
-  private final ServerStatus server;
-  private final List<Optional<Supplier<CompletableFuture<Duration>>>> reads;
-  private final Canaries canaries;
-  private volatile List<CompletableFuture<Orphan>> sent = List.of();
+  /** If the map has a shard on its server for so long after an answer, that server answered. */
+  private static final long AGAIN_AFTER_NANOS = Duration.ofMillis(500).toNanos();
 
-  Probe(Load load, ServerStatus server, List<RowRange> shards, Canaries canaries) {
+  private final ServerStatus server;
+  private final Predicate<RowRange> isOwn;
+  private final Function<RowRange, CompletableFuture<Question>> planter;
+  private final LongSupplier clock;
+  private final NavigableMap<Long, Shard> held = new TreeMap<>(Long::compareUnsigned);
+
+  /** A shard that left may have done so because of the fault, until the server is heard again. */
+  private final List<Shard> left = new ArrayList<>();
+
+  /** Asks a shard whose canaries have been planted. */
+  interface Question extends Supplier<CompletableFuture<Orphan>> {}
+
+  private static final class Shard {
+    final RowRange rows;
+    final CompletableFuture<Question> planted;
+    final List<CompletableFuture<Orphan>> tries = new ArrayList<>();
+    long leftNanos;
+
+    Shard(RowRange rows, CompletableFuture<Question> planted) {
+      this.rows = rows;
+      this.planted = planted;
+    }
+
+    void ask() {
+      tries.add(planted.thenCompose(Question::get));
+    }
+
+    boolean isBack() {
+      return !tries.isEmpty() && tries.getLast().isDone();
+    }
+  }
+
+  Probe(
+      ServerStatus server,
+      Predicate<RowRange> isOwn,
+      Function<RowRange, CompletableFuture<Question>> planter,
+      LongSupplier clock) {
     this.server = server;
-    this.canaries = canaries;
-    reads = shards.stream().map(load::prepareRead).toList();
+    this.isOwn = isOwn;
+    this.planter = planter;
+    this.clock = clock;
   }
 
   ServerStatus server() {
     return server;
   }
 
-  int shards() {
-    return reads.size();
+  /** The server has these rows, or is opening them. Their canaries are planted meanwhile. */
+  synchronized void hold(RowRange rows) {
+    Shard known = held.get(rows.first());
+    if (known == null || !known.rows.equals(rows)) {
+      release(rows);
+      if (isOwn.test(rows)) {
+        held.put(rows.first(), new Shard(rows, planter.apply(rows)));
+      }
+    }
   }
 
-  /** How many of the shards have answered. For any thread. */
-  int back() {
-    return (int) sent.stream().filter(CompletableFuture::isDone).count();
+  /** Another server serves these rows. */
+  synchronized void release(RowRange rows) {
+    for (var entry = held.floorEntry(rows.last());
+        entry != null && Long.compareUnsigned(entry.getValue().rows.last(), rows.first()) >= 0;
+        entry = held.floorEntry(rows.last())) {
+      Shard shard = Objects.requireNonNull(held.remove(entry.getKey()));
+      shard.leftNanos = clock.getAsLong();
+      left.add(shard);
+    }
   }
 
-  CompletableFuture<List<Orphan>> send() {
-    List<CompletableFuture<Answers>> answers = canaries.probeInDetail();
-    List<CompletableFuture<Orphan>> orphans =
-        IntStream.range(0, shards())
-            .mapToObj(index -> answers.get(index).thenCompose(it -> readFirst(index, it)))
-            .toList();
-    sent = orphans;
-    return CompletableFuture.allOf(orphans.toArray(CompletableFuture[]::new))
-        .thenApply(_ -> orphans.stream().map(CompletableFuture::join).toList());
+  /** The server has answered a call that was sent then, so any earlier silence was no fault. */
+  synchronized void heard(long sentNanos) {
+    left.removeIf(shard -> shard.leftNanos < sentNanos);
+    all().forEach(shard -> shard.tries.clear());
   }
 
-  private CompletableFuture<Orphan> readFirst(int index, Answers answers) {
-    return reads
-        .get(index)
-        .map(read -> read.get().thenApply(took -> new Orphan(answers, took.toNanos())))
-        .orElseGet(() -> CompletableFuture.completedFuture(new Orphan(answers, null)));
+  synchronized CompletableFuture<Void> planted() {
+    return allOf(all().map(shard -> shard.planted).toList());
+  }
+
+  synchronized int shards() {
+    return held.size() + left.size();
+  }
+
+  /** How many of the shards have answered. */
+  synchronized int back() {
+    return (int) all().filter(Shard::isBack).count();
+  }
+
+  /** Whether every shard has answered, and serves elsewhere. */
+  synchronized boolean isOver() {
+    return held.isEmpty() && back() == shards();
+  }
+
+  /** Asks every shard. */
+  synchronized CompletableFuture<List<Orphan>> send() {
+    all().forEach(shard -> shard.tries.clear());
+    sendLacking();
+    return answers();
+  }
+
+  /** Asks the shards that have not been asked, and those for which the server itself answered. */
+  synchronized void sendLacking() {
+    long longAgo = clock.getAsLong() - AGAIN_AFTER_NANOS;
+    all().filter(shard -> shard.tries.isEmpty()).toList().forEach(Shard::ask);
+    held.values().stream()
+        .filter(shard -> shard.isBack() && shard.tries.getLast().join().backNanos() < longAgo)
+        .forEach(Shard::ask);
+  }
+
+  /** All since the server was last heard, so perhaps several of one shard. */
+  synchronized CompletableFuture<List<Orphan>> answers() {
+    List<CompletableFuture<Orphan>> tries = all().flatMap(shard -> shard.tries.stream()).toList();
+    return allOf(tries).thenApply(_ -> tries.stream().map(CompletableFuture::join).toList());
+  }
+
+  private Stream<Shard> all() {
+    return Stream.concat(held.values().stream(), left.stream());
+  }
+
+  private static CompletableFuture<Void> allOf(List<? extends CompletableFuture<?>> futures) {
+    return CompletableFuture.allOf(futures.toArray(CompletableFuture[]::new));
   }
 }

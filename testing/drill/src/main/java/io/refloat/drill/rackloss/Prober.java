@@ -2,15 +2,24 @@ package io.refloat.drill.rackloss;
 
 import io.refloat.drill.history.RowRange;
 import io.refloat.drill.load.Canaries;
+import io.refloat.drill.load.Canaries.Answers;
 import io.refloat.drill.members.Team;
+import io.refloat.drill.rackloss.Fall.Orphan;
+import io.refloat.drill.rackloss.Probe.Question;
 import io.refloat.drill.stage.Session;
 import io.refloat.drill.stage.Session.Holding;
 import io.refloat.protocol.admin.ServerStatus;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.LongStream;
+import java.util.stream.IntStream;
 
 /** Makes this member's probes, and finds out what they cost with no fault. */
 final class Prober {
@@ -18,35 +27,48 @@ final class Prober {
 
   private final Session session;
   private final Team team;
-  private final boolean shared;
+  private final Duration patience;
+  private final Function<RowRange, CompletableFuture<Canaries>> planter;
 
   /** Unless it is {@code shared} with the load, the probe has a client of its own. */
-  Prober(Session session, boolean shared) {
-    this.session = session;
-    this.shared = shared;
+  Prober(Site site, boolean shared) {
+    session = site.session();
     team = session.team();
+    patience = site.patience();
+    planter = shared ? session.load().planter() : session.load().planter(session.idleClient());
   }
 
-  /** For this member's part of the orphans, which lie on as few servers as can be. */
+  /**
+   * Which member probes a shard of the server at this place. Each member has as few servers as can
+   * be, and knows by itself whether a shard that arrives later is its own.
+   */
+  static int memberOf(RowRange shard, int server, int servers, int members) {
+    return (server * members + new SplittableRandom(shard.first()).nextInt(members)) / servers;
+  }
+
+  static IntStream serversOf(int member, int servers, int members) {
+    return IntStream.rangeClosed(
+        member * servers / members, ((member + 1) * servers - 1) / members);
+  }
+
+  /** One for each doomed server of which this member may probe a shard. */
   List<Probe> makeProbes(List<ServerStatus> doomed) throws InterruptedException {
     List<Holding> holdings = session.holdingsOf(doomed);
-    long all = holdings.stream().mapToInt(holding -> holding.shards().size()).sum();
-    if (all == 0) {
+    if (holdings.stream().allMatch(holding -> holding.shards().isEmpty())) {
       throw new IllegalStateException("the servers to be lost have no shard of the drill's table");
     }
     var probes = new ArrayList<Probe>();
-    long counted = 0;
-    for (int server = 0; server < doomed.size(); server++) {
-      var own = new ArrayList<RowRange>();
-      for (RowRange shard : holdings.get(server).shards()) {
-        if (counted++ * team.size() / all == team.member()) {
-          own.add(shard);
-        }
-      }
-      if (!own.isEmpty()) {
-        probes.add(new Probe(session.load(), doomed.get(server), own, plant(own)));
-      }
+    for (int server : serversOf(team.member(), doomed.size(), team.size()).toArray()) {
+      var probe =
+          new Probe(
+              doomed.get(server),
+              rows -> memberOf(rows, server, doomed.size(), team.size()) == team.member(),
+              this::plant,
+              session.load()::now);
+      holdings.get(server).shards().forEach(probe::hold);
+      probes.add(probe);
     }
+    giveTime(probes.stream().map(Probe::planted).toList());
     return probes;
   }
 
@@ -56,45 +78,78 @@ final class Prober {
    */
   List<Duration> rehearse(List<ServerStatus> doomed, List<ServerStatus> survivors)
       throws InterruptedException {
-    Canaries _ = plantOn(survivors, 1);
+    List<CompletableFuture<Canaries>> _ = plantOn(survivors, 1);
     List<Probe> probes = makeProbes(doomed);
-    return time(() -> backTimesOf(probes));
+    return time(() -> probes.stream().map(it -> it.send().thenApply(Prober::lastBack)).toList());
   }
 
   /** For so many shards, spread as orphans are. It warms the heirs, so no loss may follow it. */
   List<Duration> timeOn(List<ServerStatus> survivors, int shards) throws InterruptedException {
-    Canaries spread = plantOn(survivors, Math.ceilDiv(shards, team.size() * survivors.size()));
-    return time(() -> spread.awaitBack().stream().mapToLong(outage -> outage.window().to()));
+    var spread = plantOn(survivors, Math.ceilDiv(shards, team.size() * survivors.size()));
+    return time(
+        () ->
+            spread.stream()
+                .map(
+                    it ->
+                        it.thenCompose(Prober::ask).thenApply(back -> back.outage().window().to()))
+                .toList());
   }
 
-  private Canaries plantOn(List<ServerStatus> servers, int shardsOfEach)
+  private List<CompletableFuture<Canaries>> plantOn(List<ServerStatus> servers, int shardsOfEach)
       throws InterruptedException {
-    return plant(
-        session.holdingsOf(servers).stream()
-            .flatMap(holding -> holding.shards().stream().limit(shardsOfEach))
-            .toList());
+    List<CompletableFuture<Canaries>> planted =
+        session.holdingsOf(servers, shardsOfEach).stream()
+            .flatMap(holding -> holding.shards().stream())
+            .map(planter)
+            .toList();
+    giveTime(planted);
+    return planted;
   }
 
-  private static LongStream backTimesOf(List<Probe> probes) {
-    var sent = probes.stream().map(Probe::send).toList();
-    return sent.stream()
-        .flatMap(orphans -> orphans.join().stream())
-        .mapToLong(Fall.Orphan::backNanos);
+  private CompletableFuture<Question> plant(RowRange rows) {
+    var read = session.load().prepareRead(rows);
+    Function<Answers, CompletableFuture<Orphan>> readFirst =
+        answers ->
+            read.map(it -> it.get().thenApply(took -> new Orphan(answers, took.toNanos())))
+                .orElseGet(() -> CompletableFuture.completedFuture(new Orphan(answers, null)));
+    return planter.apply(rows).thenApply(canary -> () -> ask(canary).thenCompose(readFirst));
   }
 
-  private List<Duration> time(Supplier<LongStream> probing) throws InterruptedException {
+  private static CompletableFuture<Answers> ask(Canaries ofOneShard) {
+    return ofOneShard.probeInDetail().getFirst();
+  }
+
+  private static long lastBack(List<Orphan> answers) {
+    return answers.stream().mapToLong(Orphan::backNanos).max().orElse(0);
+  }
+
+  /** The rounds end with the site's patience, and one that outlasts it counts as that long. */
+  private List<Duration> time(Supplier<List<CompletableFuture<Long>>> probing)
+      throws InterruptedException {
     var times = new ArrayList<Duration>();
-    for (int round = 0; round < REHEARSALS; round++) {
+    do {
       long from = session.load().now();
-      long took = probing.get().max().orElse(from) - from;
+      List<CompletableFuture<Long>> backNanos = probing.get();
+      long took =
+          giveTime(backNanos)
+              ? backNanos.stream().map(CompletableFuture::join).reduce(from, Math::max) - from
+              : patience.toNanos();
       times.add(Duration.ofNanos(team.max("a rehearsal", took)));
-    }
+    } while (times.size() < REHEARSALS
+        && times.stream().mapToLong(Duration::toNanos).sum() < patience.toNanos());
     return times;
   }
 
-  private Canaries plant(List<RowRange> shards) {
-    return shared
-        ? session.load().plantCanaries(shards)
-        : session.load().plantCanaries(shards, session.idleClient());
+  /** Says whether all have ended. The rest go on, and are checked like any other request. */
+  private boolean giveTime(List<? extends CompletableFuture<?>> work) throws InterruptedException {
+    try {
+      CompletableFuture.allOf(work.toArray(CompletableFuture[]::new))
+          .get(patience.toNanos(), TimeUnit.NANOSECONDS);
+      return true;
+    } catch (TimeoutException _) {
+      return false;
+    } catch (ExecutionException e) {
+      throw new IllegalStateException(e.getMessage(), e);
+    }
   }
 }

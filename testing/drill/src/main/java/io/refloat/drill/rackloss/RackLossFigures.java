@@ -70,6 +70,7 @@ public record RackLossFigures(
     double p99BeforeMs,
     double p99AfterMs,
     @Nullable CpuPerWrite cpuMicrosPerWrite,
+    Lost lost,
     Phases phases,
     List<Milestone> timeline,
     HeirTimes heirs,
@@ -336,8 +337,9 @@ public record RackLossFigures(
         millis(load.before().percentile(99)),
         millis(load.after().percentile(99)),
         seen.strike().cost().orElse(null),
+        Lost.of(blackout),
         Phases.of(blackout),
-        Milestone.timeline(seen.strike(), load),
+        Milestone.timeline(seen.strike(), Optional.of(load.untilAllAnswered())),
         HeirTimes.of(blackout),
         new Requests(
             Waits.of(load.before()), Waits.of(load.ofOrphans()), Waits.of(load.bystanders())),

@@ -48,7 +48,7 @@ public final class RackOutage {
     this.site = site;
     this.loss = loss;
     team = site.session().team();
-    servers = site.session().liveServers();
+    servers = site.servers();
     strike = new Strike(run, site, servers, false, _ -> {}).carryOut(warmUp);
     strike.blackout().checkAgainstPromise(run.violations());
   }
@@ -96,7 +96,7 @@ public final class RackOutage {
 
   public void bringBack() throws IOException, InterruptedException, ExecutionException {
     var noBacklog = new Backlog.Built(List.of(), 0, Optional.empty());
-    ended = LossRecord.bringBack(site, servers, noBacklog, strike, List.of());
+    ended = LossRecord.bringBack(site, servers, noBacklog, strike, List.of(), _ -> {});
   }
 
   /** Takes this member's record of the whole drill, and looks only at this outage's part of it. */

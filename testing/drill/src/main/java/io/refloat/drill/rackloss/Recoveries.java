@@ -3,12 +3,12 @@ package io.refloat.drill.rackloss;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.refloat.drill.rackloss.CoordinatorWatch.Reign;
 import io.refloat.drill.rackloss.Fall.Victim;
-import io.refloat.drill.stage.Effort;
 import io.refloat.drill.stage.Inspector;
 import io.refloat.drill.stage.Session;
 import io.refloat.drill.stage.Stage;
 import io.refloat.protocol.admin.ClusterStatus;
 import io.refloat.protocol.admin.Recovery;
+import io.refloat.protocol.admin.ServerStatus;
 import io.refloat.protocol.control.HeirReport;
 import io.refloat.protocol.control.InspectReply;
 import java.util.ArrayList;
@@ -16,11 +16,18 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /** What the cluster itself says of a loss, with every time on the load's clock. */
-record Recoveries(List<Times> servers, List<Reign> reigns) {
+record Recoveries(List<Times> servers, List<Reign> reigns, boolean isOnlyTable) {
   /** The recovery of one server, by the coordinator. */
-  record Times(String server, long detectedNanos, long fencedNanos, long openedNanos) {}
+  record Times(
+      String server,
+      long incarnation,
+      int shards,
+      long detectedNanos,
+      long fencedNanos,
+      long openedNanos) {}
 
   /**
    * One survivor's part in the recovery, from its own counters.
@@ -55,24 +62,26 @@ record Recoveries(List<Times> servers, List<Reign> reigns) {
         List<InspectReply> after,
         Map<String, Long> answered,
         Inspector by) {
+      Map<String, InspectReply> earlier =
+          before.stream().collect(Collectors.toMap(InspectReply::getName, it -> it));
       var work = new ArrayList<Work>();
-      Effort.forEachPair(
-          before,
-          after,
-          (from, to) ->
-              work.add(
-                  new Work(
-                      to.getName(),
-                      to.getLogBytesSplit() - from.getLogBytesSplit(),
-                      to.getEditsReplayed() - from.getEditsReplayed(),
-                      by.nanosOf(to, to.getInherited().getDraftedMicros()),
-                      by.nanosOf(to, to.getInherited().getSealedMicros()),
-                      by.nanosOf(to, to.getToldToOpenMicros()),
-                      by.nanosOf(to, to.getTailsReadMicros()),
-                      by.nanosOf(to, to.getOpenedMicros()),
-                      by.nanosOf(to, to.getAskedMicros()),
-                      answered.getOrDefault(to.getName(), by.nanosOf(to, 0)),
-                      Base64.getEncoder().encodeToString(to.getInherited().toByteArray()))));
+      for (InspectReply to : after) {
+        // One that was too slow to answer before may well be the last heir.
+        InspectReply from = earlier.getOrDefault(to.getName(), to);
+        work.add(
+            new Work(
+                to.getName(),
+                to.getLogBytesSplit() - from.getLogBytesSplit(),
+                to.getEditsReplayed() - from.getEditsReplayed(),
+                by.nanosOf(to, to.getInherited().getDraftedMicros()),
+                by.nanosOf(to, to.getInherited().getSealedMicros()),
+                by.nanosOf(to, to.getToldToOpenMicros()),
+                by.nanosOf(to, to.getTailsReadMicros()),
+                by.nanosOf(to, to.getOpenedMicros()),
+                by.nanosOf(to, to.getAskedMicros()),
+                answered.getOrDefault(to.getName(), by.nanosOf(to, 0)),
+                Base64.getEncoder().encodeToString(to.getInherited().toByteArray())));
+      }
       return work;
     }
   }
@@ -92,11 +101,14 @@ record Recoveries(List<Times> servers, List<Reign> reigns) {
                 it ->
                     new Times(
                         it.getServer(),
+                        it.getIncarnation(),
+                        it.getShards(),
                         watch.nanosOf(it.getDetectedMicros()),
                         watch.nanosOf(it.getFencedMicros()),
                         watch.nanosOf(it.getOpenedMicros())))
             .toList(),
-        watch.reigns());
+        watch.reigns(),
+        session.admin().tables().size() == 1);
   }
 
   static List<Recovery> of(List<Victim> victims, ClusterStatus status) {
@@ -106,8 +118,12 @@ record Recoveries(List<Times> servers, List<Reign> reigns) {
         .toList();
   }
 
+  /** One that was lost as it joined may have no recovery. */
   private static boolean haveEnded(List<Victim> victims, ClusterStatus status) {
-    return of(victims, status).stream().filter(it -> it.getOpenedMicros() > 0).count()
-        == victims.size();
+    List<Long> incarnations = victims.stream().map(Victim::incarnation).toList();
+    return of(victims, status).stream().allMatch(it -> it.getOpenedMicros() > 0)
+        && status.getServersList().stream()
+            .filter(it -> it.getState() != ServerStatus.State.DEAD)
+            .noneMatch(it -> incarnations.contains(it.getIncarnation()));
   }
 }

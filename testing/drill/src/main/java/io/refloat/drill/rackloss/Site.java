@@ -17,6 +17,22 @@ import java.util.function.Supplier;
 interface Site {
   Session session();
 
+  /** The live servers, and perhaps doomed ones that are not. All members ask together. */
+  default List<ServerStatus> servers() throws InterruptedException {
+    return session().liveServers();
+  }
+
+  /** For a slow server, in a step that can do without its answer. */
+  Duration patience();
+
+  /** Called when the warm-up has begun, for whatever should not disturb its end. */
+  default void getReady() {}
+
+  /** Which of the answers are those of the fault's orphans. */
+  default Casualties sift(List<Fall> falls, Recoveries recoveries) {
+    return new Casualties(falls, List.of(), 0);
+  }
+
   /** Whether the server is one of those to be lost. */
   boolean isDoomed(ServerStatus server);
 
@@ -56,6 +72,14 @@ interface Site {
   /** What the survivors have spent since just before the fault, if they are within reach. */
   Optional<Usage> spentSinceFault();
 
+  /** Tells whoever has to bring the lost nodes back. */
+  default void callBack() {}
+
   /** Has the lost nodes return, and lets the load run on for a little. */
   void bringBack() throws IOException, InterruptedException, ExecutionException;
+
+  /** The lost servers that were too few to wait for, and are still away. */
+  default List<String> neverReturned() {
+    return List.of();
+  }
 }

@@ -8,6 +8,7 @@ import io.refloat.drill.history.RowRange;
 import io.refloat.drill.load.ClientWaits;
 import io.refloat.drill.load.Load;
 import io.refloat.drill.members.Team;
+import io.refloat.drill.rackloss.Fall.Victim;
 import io.refloat.drill.rackloss.RackLossDrill.Event;
 import io.refloat.drill.rackloss.RackLossFigures.Phases;
 import io.refloat.drill.rackloss.Recoveries.Work;
@@ -20,6 +21,7 @@ import io.refloat.protocol.admin.ServerStatus;
 import io.refloat.protocol.control.InspectReply;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +37,7 @@ import java.util.function.Supplier;
  */
 final class Strike {
   private static final Duration SHOW_EVERY = Duration.ofMillis(50);
+  private static final Duration LONGEST_SURVEY = Duration.ofSeconds(20);
 
   private final DrillRun run;
   private final Site site;
@@ -77,27 +80,30 @@ final class Strike {
     doomed = servers.stream().filter(site::isDoomed).toList();
     survivors = servers.stream().filter(it -> !site.isDoomed(it)).toList();
     surveyed = team.isFirst() ? survivors : List.of();
-    prober = new Prober(session, sharedProbe);
+    prober = new Prober(site, sharedProbe);
   }
 
   /** Takes what is left of the warm-up. The rehearsal's bursts come early, to leave a calm end. */
   Result carryOut(Duration warmUp) throws IOException, InterruptedException, ExecutionException {
     List<Address> watched = team.isFirst() ? session.coordinators() : List.of();
     try (var coordinators = new CoordinatorWatch(session, watched)) {
+      site.getReady();
       run.pass(warmUp.dividedBy(3), "live traffic before the probe's rehearsal");
+      run.step("rehearsing the probe");
       List<Duration> rehearsals = prober.rehearse(doomed, survivors);
-      List<InspectReply> early = session.inspector().survey(surveyed);
+      List<InspectReply> early = survey();
       Supplier<Optional<CpuPerWrite>> meter = site.meterWrites();
       run.pass(warmUp.minus(warmUp.dividedBy(3)), "live traffic before the fault");
       Optional<CpuPerWrite> cost = meter.get();
 
       site.placeLeaders(warmUp);
+      run.step("planting the canaries");
       List<Probe> probes = prober.makeProbes(doomed);
       // On a starved machine that burst of writes can itself bring on an election.
       while (site.placeLeaders(warmUp)) {
         probes = prober.makeProbes(doomed);
       }
-      List<InspectReply> before = session.inspector().survey(surveyed);
+      List<InspectReply> before = survey();
       Effort calm = team.fromFirst("the calm", Effort.class, () -> Effort.between(early, before));
       run.step("before the fault, " + calm);
       ClientWaits waits = session.load().watchClients();
@@ -108,10 +114,15 @@ final class Strike {
     }
   }
 
+  private List<InspectReply> survey() {
+    return session
+        .inspector()
+        .survey(surveyed, Collections.min(List.of(site.patience(), LONGEST_SURVEY)));
+  }
+
   private List<Fall> awaitBack(List<Probe> probes, List<CompletableFuture<Fall>> falls)
       throws InterruptedException, ExecutionException {
     long from = session.load().now();
-    int orphans = probes.stream().mapToInt(Probe::shards).sum();
     for (boolean over = false; !over; ) {
       Thread.sleep(SHOW_EVERY);
       over = falls.stream().allMatch(CompletableFuture::isDone);
@@ -120,6 +131,7 @@ final class Strike {
           throw new ExecutionException(fall.exceptionNow().getMessage(), fall.exceptionNow());
         }
       }
+      int orphans = probes.stream().mapToInt(Probe::shards).sum();
       int back = probes.stream().mapToInt(Probe::back).sum();
       run.progress("%,d of %,d shards are back".formatted(back, orphans));
       audience.accept(
@@ -136,17 +148,17 @@ final class Strike {
           "%d shards of %s were back %.3f s after its loss"
               .formatted(fall.orphans().size(), fall.victim().name(), seconds(away)));
     }
-    List<Fall> falls = team.gather("the end of the blackout", Fall.class, own);
+    List<Fall> seen = team.gather("the end of the blackout", Fall.class, own);
+    List<InspectReply> after = survey();
+    List<Victim> victims = seen.stream().map(Fall::victim).distinct().toList();
     Recoveries recoveries =
         team.fromFirst(
-            "the recoveries",
-            Recoveries.class,
-            () -> Recoveries.await(session, Blackout.victimsOf(falls), watch));
+            "the recoveries", Recoveries.class, () -> Recoveries.await(session, victims, watch));
+    Casualties casualties = site.sift(seen, recoveries);
     List<Work> work =
-        Work.between(
-            before, session.inspector().survey(surveyed), lastAnswers(falls), session.inspector());
+        Work.between(before, after, lastAnswers(casualties.falls()), session.inspector());
     var blackout =
-        new Blackout(falls, recoveries, team.gather("the survivors' work", Work.class, work));
+        new Blackout(casualties, recoveries, team.gather("the survivors' work", Work.class, work));
     run.step(
         "BLACKOUT of %,d shards: %.3f s from the fault, %.3f s from detection; %s"
             .formatted(

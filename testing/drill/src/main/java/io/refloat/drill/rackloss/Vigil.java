@@ -1,86 +1,195 @@
 package io.refloat.drill.rackloss;
 
 import io.refloat.drill.DrillRun;
-import io.refloat.drill.rackloss.Fall.Orphan;
 import io.refloat.drill.rackloss.Fall.Victim;
 import io.refloat.drill.stage.Inspector;
 import io.refloat.drill.stage.Session;
+import io.refloat.protocol.admin.ServerStatus;
 import io.refloat.protocol.control.InspectReply;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /**
- * Keeps calling a server that is to be lost from outside. The fault is put at the <em>sending</em>
- * of the last call that it answered, so the blackout is never understated.
+ * Keeps calling a server that is to be lost from outside, whichever incarnation it has. Its loss is
+ * put at the <em>sending</em> of the last call that it answered, so the blackout is never
+ * understated. No silence is the fault while any server of the rack still answers.
  */
 final class Vigil {
   private static final Duration EVERY = Duration.ofMillis(10);
 
-  /** Less than any detection takes, so the probe is on its way before any shard is back. */
-  private static final Duration UNTIL_PROBING = Duration.ofMillis(100);
+  /**
+   * Twice this is less than any detection takes, so the probe is on its way before any shard is
+   * back. Turns are counted, and not time, because a pause of this process shows nothing.
+   */
+  private static final int TURNS_FOR_AN_ANSWER = 5;
+
+  private static final int WITNESSES = 3;
 
   /** A server that answers within this has only stalled. */
   private static final Duration SILENCE = Duration.ofMillis(500);
+
+  /** However late an answer comes, it shows that the server was there when the call was sent. */
+  private static final Duration FOR_AN_ANSWER = Duration.ofSeconds(10);
+
+  /** By then the probe's client has given up, which is a violation. */
+  private static final Duration LONGEST_RECOVERY = Duration.ofSeconds(80);
 
   private final DrillRun run;
   private final Session session;
   private final Inspector inspector;
   private final Probe probe;
+  private final List<ServerStatus> rack;
+  private final List<ServerStatus> witnesses;
+  private final Deque<Call> calls = new ArrayDeque<>();
   private long lastAnsweredNanos;
-  private InspectReply lastAnswer;
+  private Victim victim;
 
-  /** Fails if the server is gone already. */
-  Vigil(DrillRun run, Session session, Probe probe) {
+  private record Call(long sentNanos, CompletableFuture<Optional<InspectReply>> answer) {
+    boolean hasFailed() {
+      return answer.isDone() && answer.join().isEmpty();
+    }
+  }
+
+  /** Asks once, so that what the server holds is known even if the fault comes at once. */
+  Vigil(DrillRun run, Session session, Probe probe, List<ServerStatus> rack) {
     this.run = run;
     this.session = session;
     this.probe = probe;
+    this.rack = rack;
     inspector = session.inspector();
-    lastAnsweredNanos = session.load().now();
-    lastAnswer = inspector.requireAll(List.of(probe.server())).getFirst();
+    int place = rack.indexOf(probe.server());
+    witnesses =
+        IntStream.rangeClosed(1, WITNESSES)
+            .map(it -> it * rack.size() / (WITNESSES + 1))
+            .filter(offset -> offset > 0)
+            .distinct()
+            .mapToObj(offset -> rack.get((place + offset) % rack.size()))
+            .toList();
+    CompletableFuture<Boolean> _ = callTheRoll(); // which connects
+    lastAnsweredNanos = now();
+    victim =
+        inspector
+            .askAny(probe.server(), SILENCE.multipliedBy(4))
+            .join()
+            .map(Victim::of)
+            .orElse(new Victim(name(), probe.server().getIncarnation(), 0, 0, 0));
   }
 
-  /** Returns once the server is gone and the probe's shards are back. */
+  /** Returns once the whole rack is gone and the probe's shards are back. */
   Fall keep(Duration longest) throws InterruptedException {
-    long deadline = session.load().now() + longest.toNanos();
+    long deadline = now() + longest.toNanos();
     while (true) {
-      while (answers(UNTIL_PROBING)) {
-        if (lastAnsweredNanos > deadline) {
-          throw new IllegalStateException(
-              "no fault came within %d s: %s still answers".formatted(longest.toSeconds(), name()));
+      awaitSilence(deadline, longest);
+      probe.sendLacking();
+      long probedNanos = now();
+      if (staysSilent(deadline, longest)) {
+        return new Fall(victim, lastAnsweredNanos, probedNanos, probe.answers().join());
+      }
+    }
+  }
+
+  /** A probe burdens a server that is only slow, so it waits while others of the rack answer. */
+  private void awaitSilence(long deadline, Duration longest) throws InterruptedException {
+    List<CompletableFuture<Boolean>> asked = List.of();
+    for (int turns = 1; ; turns++) {
+      call();
+      if (isHeard()) {
+        requireTimeLeft(lastAnsweredNanos, deadline, longest);
+        turns = 0;
+      } else if (calls.stream().anyMatch(Call::hasFailed)
+          || turns * EVERY.toNanos() > SILENCE.toNanos()) {
+        return;
+      } else if (turns % TURNS_FOR_AN_ANSWER == 0) {
+        if (turns > TURNS_FOR_AN_ANSWER && asked.stream().noneMatch(it -> it.getNow(false))) {
+          return;
         }
+        asked = witnesses.stream().map(this::answers).toList();
       }
-      CompletableFuture<List<Orphan>> orphans = probe.send();
-      long probedNanos = session.load().now();
-      run.step(name() + " has gone silent");
-      if (staysSilentThrough(orphans)) {
-        return new Fall(Victim.of(lastAnswer), lastAnsweredNanos, probedNanos, orphans.join());
+    }
+  }
+
+  private CompletableFuture<Boolean> answers(ServerStatus server) {
+    return inspector.askAny(server, SILENCE).thenApply(Optional::isPresent);
+  }
+
+  private boolean staysSilent(long deadline, Duration longest) throws InterruptedException {
+    long rackHeardNanos = now();
+    long askedNanos = rackHeardNanos;
+    CompletableFuture<Boolean> rackAnswers = CompletableFuture.completedFuture(true);
+    boolean told = false;
+    for (call(); !isHeard(); call()) {
+      probe.sendLacking();
+      if (hasPassed(SILENCE, askedNanos) && rackAnswers.isDone()) {
+        if (!told) {
+          run.step(name() + " has gone silent");
+          told = true;
+        }
+        if (rackAnswers.join()) {
+          rackHeardNanos = askedNanos;
+          requireTimeLeft(rackHeardNanos, deadline, longest);
+        } else if (probe.isOver() || hasPassed(LONGEST_RECOVERY, rackHeardNanos)) {
+          return true;
+        }
+        askedNanos = now();
+        rackAnswers = callTheRoll();
       }
+    }
+    if (told) {
       run.step(name() + " answers again, so that was not the fault");
     }
+    return false;
   }
 
-  /** A server that only stalled may answer the probe first, so one more call follows that. */
-  private boolean staysSilentThrough(CompletableFuture<?> probing) throws InterruptedException {
-    for (boolean over = false; !over; ) {
-      over = probing.isDone();
-      if (answers(SILENCE)) {
-        return false;
+  private CompletableFuture<Boolean> callTheRoll() {
+    return rack.stream()
+        .map(this::answers)
+        .reduce((some, other) -> some.thenCombine(other, Boolean::logicalOr))
+        .orElseThrow();
+  }
+
+  /** Waits a little, and sends a call unless the last one may yet be answered soon. */
+  private void call() throws InterruptedException {
+    Call last = calls.peekLast();
+    if (last == null || last.answer().isDone() || hasPassed(SILENCE, last.sentNanos())) {
+      calls.removeIf(Call::hasFailed);
+      calls.add(new Call(now(), inspector.askAny(probe.server(), FOR_AN_ANSWER)));
+    }
+    Thread.sleep(EVERY);
+  }
+
+  /** Takes note of an answer, if one has come, and forgets the calls before it. */
+  private boolean isHeard() {
+    for (Call call : calls.reversed()) {
+      Optional<InspectReply> answer = call.answer().getNow(Optional.empty());
+      if (answer.isPresent()) {
+        victim = Victim.of(answer.get());
+        lastAnsweredNanos = call.sentNanos();
+        probe.heard(lastAnsweredNanos);
+        calls.removeIf(it -> it.sentNanos() <= call.sentNanos());
+        return true;
       }
     }
-    return true;
+    return false;
   }
 
-  private boolean answers(Duration within) throws InterruptedException {
-    Thread.sleep(EVERY);
-    long sentNanos = session.load().now();
-    Optional<InspectReply> answer = inspector.ask(probe.server(), within).join();
-    if (answer.isPresent()) {
-      lastAnswer = answer.get();
-      lastAnsweredNanos = sentNanos;
+  private static void requireTimeLeft(long heardNanos, long deadline, Duration longest) {
+    if (heardNanos > deadline) {
+      throw new IllegalStateException(
+          "no fault came within %d s: the rack still answers".formatted(longest.toSeconds()));
     }
-    return answer.isPresent();
+  }
+
+  private boolean hasPassed(Duration time, long sinceNanos) {
+    return now() - sinceNanos >= time.toNanos();
+  }
+
+  private long now() {
+    return session.load().now();
   }
 
   private String name() {

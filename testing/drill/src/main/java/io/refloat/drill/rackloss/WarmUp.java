@@ -9,16 +9,26 @@ final class WarmUp {
   /** For the probe's rehearsal, and then the calm seconds with which the aftermath is compared. */
   private static final Duration LEAST_AFTER_THE_FILL = Duration.ofSeconds(10);
 
+  private static final Duration AGAIN = Duration.ofSeconds(15);
+
   private final Load load;
   private final Duration length;
   private final Duration mostDuringTheFill;
   private OptionalLong beganNanos = OptionalLong.empty();
 
   WarmUp(Load load, Duration length) {
+    this(load, length, length.minus(LEAST_AFTER_THE_FILL));
+  }
+
+  private WarmUp(Load load, Duration length, Duration spare) {
     this.load = load;
     this.length = length;
-    Duration spare = length.minus(LEAST_AFTER_THE_FILL);
     mostDuringTheFill = spare.isPositive() ? spare : Duration.ZERO;
+  }
+
+  /** For warm processes, whose traffic has rested since an earlier loss. None of it overlaps. */
+  static WarmUp again(Load load, Duration length) {
+    return new WarmUp(load, length.compareTo(AGAIN) < 0 ? length : AGAIN, Duration.ZERO);
   }
 
   /** Begins, unless the fill will go on for so long that the warm-up would be longer than asked. */

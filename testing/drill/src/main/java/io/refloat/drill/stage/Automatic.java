@@ -6,6 +6,7 @@ import io.refloat.protocol.admin.Automation;
 import io.refloat.protocol.admin.AutomationStatus;
 import io.refloat.protocol.admin.ClusterStatus;
 import io.refloat.protocol.admin.ServerStatus;
+import java.time.Duration;
 import java.util.List;
 
 /** For drills that lay out shards themselves, or that need the map to stand still. */
@@ -22,6 +23,15 @@ public final class Automatic {
   public static void switchOff(Admin admin) throws InterruptedException {
     ALL.forEach(automation -> admin.run(OperationRequest.switchAutomation(automation, false)));
     Stage.await("the cluster's own operations have ended", () -> pending(admin.status()) == 0);
+  }
+
+  /** The same, but it leaves those that take longer than {@code patience} to end by themselves. */
+  public static void switchOff(Admin admin, Duration patience) throws InterruptedException {
+    ALL.forEach(automation -> admin.run(OperationRequest.switchAutomation(automation, false)));
+    long end = System.nanoTime() + patience.toNanos();
+    Stage.await(
+        "the cluster's own operations have ended",
+        () -> System.nanoTime() - end > 0 || pending(admin.status()) == 0);
   }
 
   public static void switchOn(Admin admin) {

@@ -7,10 +7,12 @@ import io.refloat.drill.load.RowStyle;
 import io.refloat.drill.load.Shares;
 import io.refloat.drill.load.Skew;
 import io.refloat.drill.load.Writers;
+import io.refloat.drill.members.Stragglers;
 import io.refloat.localcluster.Role;
 import io.refloat.localcluster.Tuning;
 import io.refloat.protocol.admin.ServerStatus;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 
@@ -55,8 +57,26 @@ public final class DataAtRest {
   public static void build(
       DrillRun run, Session session, List<ServerStatus> servers, int mbPerServer, LoadPlan load)
       throws InterruptedException {
+    fillAndFlush(run, session, servers, mbPerServer, load, false);
+  }
+
+  /** The same, but it waits for no slow member. Gives the share of the bytes that were written. */
+  public static double buildInHaste(
+      DrillRun run, Session session, List<ServerStatus> servers, int mbPerServer, LoadPlan load)
+      throws InterruptedException {
+    return fillAndFlush(run, session, servers, mbPerServer, load, true);
+  }
+
+  private static double fillAndFlush(
+      DrillRun run,
+      Session session,
+      List<ServerStatus> servers,
+      int mbPerServer,
+      LoadPlan load,
+      boolean inHaste)
+      throws InterruptedException {
     if (mbPerServer == 0) {
-      return;
+      return 1;
     }
     var random = new SplittableRandom(run.seed() ^ mbPerServer);
     List<Shares> shares =
@@ -69,6 +89,8 @@ public final class DataAtRest {
     var writers = new Writers(threads, BATCH_ROWS, Writers.Order.BY_KEY_IN_STRETCHES);
     long shards = shares.stream().mapToLong(it -> it.ranges().size()).sum();
     long fewestRows = Math.ceilDiv(FEWEST_ROWS_PER_SHARD * shards, shares.size());
+    long wantedBytes = 0;
+    long writtenBytes = 0;
     for (double part : PARTS) {
       long bytes = (long) (((long) mbPerServer << 20) * part);
       int rowBytes = rowBytes(load, bytes / fewestRows);
@@ -76,9 +98,18 @@ public final class DataAtRest {
       run.step(
           "putting %,d rows of %d bytes at rest on each of %d servers"
               .formatted(rows, rowBytes, shares.size()));
-      session.load().fill(shares, rows, rowBytes, writers);
+      List<Long> ofEach = Collections.nCopies(shares.size(), rows);
+      long written =
+          inHaste
+              ? session
+                  .load()
+                  .fill(shares, ofEach, rowBytes, writers, new Stragglers(session.team()))
+              : session.load().fill(shares, rows, rowBytes, writers);
+      wantedBytes += rows * servers.size() * rowBytes;
+      writtenBytes += written * rowBytes;
+      run.step("wrote %,d rows; flushing".formatted(written));
       long from = session.load().now();
-      session.team().fromFirst("the flush", Long.class, () -> flush(session));
+      session.team().fromFirst("the flush", Long.class, () -> flush(run, session));
       Duration took = Duration.ofNanos(session.load().now() - from);
       run.step("flushed %,d shards, %,d a second".formatted(shards, Units.perSecond(shards, took)));
     }
@@ -87,6 +118,7 @@ public final class DataAtRest {
             .team()
             .fromFirst("the files", Long.class, () -> session.admin().status().getFiles());
     run.step("those shards have %.1f files each".formatted((double) files / shards));
+    return (double) writtenBytes / wantedBytes;
   }
 
   private static int rowBytes(LoadPlan load, long most) {
@@ -96,7 +128,7 @@ public final class DataAtRest {
         : Math.clamp(most, usual, Math.max(usual, LARGEST_ROW_BYTES));
   }
 
-  private static long flush(Session session) {
-    return session.admin().run(OperationRequest.flushTable(session.table())).getId();
+  private static long flush(DrillRun run, Session session) {
+    return Commentary.run(run, session.admin(), OperationRequest.flushTable(session.table()));
   }
 }

@@ -1,5 +1,7 @@
 package io.refloat.drill.stage;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.refloat.drill.members.ClockFit;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
@@ -13,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -20,6 +23,8 @@ import java.util.stream.Stream;
 /** Reads servers' counters, and learns their clocks as it does. Safe from any thread. */
 public final class Inspector {
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
+  private static final Executor LATER =
+      CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS);
 
   private final Network network;
   private final LongSupplier clock;
@@ -32,6 +37,12 @@ public final class Inspector {
 
   /** Gives nothing unless that very incarnation answers in time. */
   public CompletableFuture<Optional<InspectReply>> ask(ServerStatus server, Duration timeout) {
+    return askAny(server, timeout)
+        .thenApply(reply -> reply.filter(it -> it.getIncarnation() == server.getIncarnation()));
+  }
+
+  /** The same for whichever incarnation is at its address. */
+  public CompletableFuture<Optional<InspectReply>> askAny(ServerStatus server, Duration timeout) {
     var request = InspectRequest.getDefaultInstance();
     long sent = clock.getAsLong();
     return network
@@ -40,15 +51,38 @@ public final class Inspector {
             reply -> {
               long wall = TimeUnit.MICROSECONDS.toNanos(reply.getWallMicros());
               clockOf(reply).add(sent, wall, clock.getAsLong());
-              return Optional.of(reply)
-                  .filter(it -> it.getIncarnation() == server.getIncarnation());
+              return Optional.of(reply);
             })
         .exceptionally(_ -> Optional.empty());
   }
 
   /** Asks all at once, and leaves out those that are gone. */
   public List<InspectReply> survey(List<ServerStatus> servers) {
-    var calls = servers.stream().map(server -> ask(server, TIMEOUT)).toList();
+    return answersTo(servers.stream().map(server -> ask(server, TIMEOUT)).toList());
+  }
+
+  /** The same, but a call that fails is made again, and those that are slow are left out too. */
+  public List<InspectReply> survey(List<ServerStatus> servers, Duration patience) {
+    long endNanos = clock.getAsLong() + patience.toNanos();
+    return answersTo(servers.stream().map(server -> insist(server, endNanos)).toList());
+  }
+
+  private CompletableFuture<Optional<InspectReply>> insist(ServerStatus server, long endNanos) {
+    Duration left = Duration.ofNanos(endNanos - clock.getAsLong());
+    if (!left.isPositive()) {
+      return completedFuture(Optional.empty());
+    }
+    return askAny(server, left)
+        .thenCompose(
+            reply ->
+                reply.isEmpty()
+                    ? completedFuture(endNanos).thenComposeAsync(end -> insist(server, end), LATER)
+                    : completedFuture(
+                        reply.filter(it -> it.getIncarnation() == server.getIncarnation())));
+  }
+
+  private static List<InspectReply> answersTo(
+      List<CompletableFuture<Optional<InspectReply>>> calls) {
     return calls.stream().flatMap(call -> call.join().stream()).toList();
   }
 

@@ -24,6 +24,7 @@ import java.util.Optional;
  */
 public record Remote(List<Address> coordinators, int servers, Roster roster, Path scratch) {
   private static final Duration TO_COME_UP = Duration.ofMinutes(2);
+  private static final Duration FOR_ONE_MORE = Duration.ofSeconds(15);
   private static final Duration POLL = Duration.ofSeconds(1);
 
   public Remote {
@@ -43,6 +44,13 @@ public record Remote(List<Address> coordinators, int servers, Roster roster, Pat
    * @param terms the rest of the drill's plan, on which all members must agree too
    */
   public Findings perform(DrillRun run, LoadPlan plan, Record terms, Act act) throws Exception {
+    return perform(run, plan, terms, servers, act);
+  }
+
+  /** The same, but it begins with as few as {@code fewest} servers once no more seem to come. */
+  public Findings perform(DrillRun run, LoadPlan plan, Record terms, int fewest, Act act)
+      throws Exception {
+    Session.requireDescriptors(run, plan.clients(), servers + coordinators.size());
     try (var network = new GrpcNetwork()) {
       run.step("meeting the other members, if any");
       return Team.convene(
@@ -53,31 +61,39 @@ public record Remote(List<Address> coordinators, int servers, Roster roster, Pat
             team.agree("the seed", Long.toString(run.seed()));
             team.agree("the plan", List.of(servers, plan, terms).toString());
             if (team.isFirst()) {
-              awaitServers(run, network);
+              awaitServers(run, network, fewest);
             }
             team.meet("a cluster that is up");
             try (var session = new Session(run, coordinators, scratch, plan, team);
-                var _ = new Ticker(run, session.load())) {
+                var _ = new Ticker(run, session.load(), team)) {
               return act.on(session);
             }
           });
     }
   }
 
-  private void awaitServers(DrillRun run, Network network) throws InterruptedException {
+  private void awaitServers(DrillRun run, Network network, int fewest) throws InterruptedException {
     String said = "";
+    long most = 0;
+    long roseAt = System.nanoTime();
     for (long start = System.nanoTime(); ; Thread.sleep(POLL)) {
       Optional<Long> live =
           CoordinatorView.ask(network, coordinators, POLL)
               .status()
               .map(status -> status.getServersList().stream().filter(Remote::isLive).count());
-      if (live.orElse(0L) == servers) {
+      long now = live.orElse(0L);
+      if (now > most) {
+        most = now;
+        roseAt = System.nanoTime();
+      }
+      boolean hasSettled = System.nanoTime() - roseAt > FOR_ONE_MORE.toNanos();
+      if (now == servers || (hasSettled && now >= fewest && now < servers)) {
         return;
       }
       String state =
           live.map(count -> count + " servers are live, and the drill was told of " + servers)
               .orElse("no coordinator of " + coordinators + " is active");
-      if (live.orElse(0L) > servers || System.nanoTime() - start > TO_COME_UP.toNanos()) {
+      if (now > servers || System.nanoTime() - start > TO_COME_UP.toNanos()) {
         throw new IllegalStateException(state);
       }
       if (!state.equals(said)) {

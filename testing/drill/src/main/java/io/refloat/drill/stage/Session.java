@@ -1,9 +1,13 @@
 package io.refloat.drill.stage;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.refloat.client.Admin;
+import io.refloat.client.Cells;
 import io.refloat.client.ClientOptions;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.ShardInfo;
+import io.refloat.client.Table;
 import io.refloat.drill.DrillRun;
 import io.refloat.drill.clients.DrillClients;
 import io.refloat.drill.history.RowRange;
@@ -19,11 +23,14 @@ import io.refloat.protocol.admin.ServerStatus;
 import io.refloat.protocol.sockets.FileDescriptors;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -39,6 +46,9 @@ public sealed class Session implements AutoCloseable permits Stage {
   private static final Comparator<ServerStatus> BY_NAME =
       Comparator.comparingInt((ServerStatus server) -> server.getName().length())
           .thenComparing(ServerStatus::getName);
+
+  /** The next client does not wait for the slowest server. */
+  private static final Duration TO_CONNECT = Duration.ofSeconds(3);
 
   private final DrillRun run;
   private final List<Address> coordinators;
@@ -78,7 +88,8 @@ public sealed class Session implements AutoCloseable permits Stage {
             .toList();
     idleClient = detour.apply(RefloatClient.connect(coordinators, CLIENT));
     try {
-      requireDescriptors(plan.clients(), idleClient.admin().status().getServersCount());
+      int servers = idleClient.admin().status().getServersCount();
+      requireDescriptors(run, plan.clients(), servers + coordinators.size());
     } catch (RuntimeException e) {
       Stream.concat(clients.stream(), Stream.of(idleClient)).forEach(RefloatClient::close);
       throw e;
@@ -94,23 +105,28 @@ public sealed class Session implements AutoCloseable permits Stage {
     inspector = new Inspector(network, load::now);
   }
 
-  /** Each client needs a connection to each node, and spares servers work with a second one. */
-  private void requireDescriptors(int clients, int servers) {
-    long least = (long) clients * (servers + coordinators.size());
+  /**
+   * Each client needs a connection to each node, and spares servers work with a second one. The
+   * probe's client counts too.
+   */
+  static void requireDescriptors(DrillRun run, int clients, int nodes) {
+    long least = (clients + 1L) * nodes;
     long room = FileDescriptors.roomForConnections();
     if (least > room) {
       throw new IllegalStateException(
-          "%,d clients of %,d servers need %,d connections, and this process has room for %,d: raise `ulimit -n`, or use more processes"
-              .formatted(clients, servers, least, room));
+          "%,d clients of %,d nodes need %,d connections, and this process has room for %,d: raise `ulimit -n`, or use more processes"
+              .formatted(clients, nodes, least, room));
     }
-    if (least + (long) clients * servers > room) {
-      run.step("too few descriptors for all connections of patient writes, which will cost more");
+    if (2 * least > room) {
+      run.step(
+          "TOO FEW DESCRIPTORS: patient writes want %,d connections, and have room for %,d. They will cost more"
+              .formatted(2 * least, room));
     }
   }
 
   private String createTable(LoadPlan plan) {
     LoadPlan named = plan.withNewTableName();
-    Load.createTable(admin(), named);
+    Commentary.run(run, admin(), Load.creation(named));
     return named.table();
   }
 
@@ -157,6 +173,47 @@ public sealed class Session implements AutoCloseable permits Stage {
         .toList();
   }
 
+  /** The latest incarnation of each server, live or not. All members are told the same. */
+  public List<ServerStatus> agreeOnServers() throws InterruptedException {
+    List<ServerStatus> own = team.isFirst() ? admin().status().getServersList() : List.of();
+    List<byte[]> packed = own.stream().sorted(BY_NAME).map(ServerStatus::toByteArray).toList();
+    var servers = new ArrayList<ServerStatus>();
+    for (byte[] bytes : team.gather("the servers", byte[].class, packed)) {
+      try {
+        servers.add(ServerStatus.parseFrom(bytes));
+      } catch (InvalidProtocolBufferException e) {
+        throw new IllegalStateException(e);
+      }
+    }
+    return servers;
+  }
+
+  /**
+   * Has one client after another fetch the map and connect to these servers, in the background.
+   * Otherwise all do so as the traffic begins, and it falls far behind.
+   */
+  public void connectTo(List<ServerStatus> servers) throws InterruptedException {
+    List<ByteString> keys =
+        holdingsOf(servers, 1).stream()
+            .flatMap(holding -> holding.shards().stream())
+            .map(shard -> ByteString.copyFrom(shard.startKey()))
+            .toList();
+    CompletableFuture<?> turn = CompletableFuture.completedFuture(keys);
+    for (RefloatClient client : clients) {
+      turn = turn.thenComposeAsync(_ -> readAll(client.table(table), keys));
+    }
+    turn.thenRun(() -> run.step("  here: the clients have connected"));
+  }
+
+  private static CompletableFuture<?> readAll(Table table, List<ByteString> keys) {
+    return CompletableFuture.allOf(
+            keys.stream()
+                .map(key -> table.getAsync(key, Cells.NEWEST))
+                .toArray(CompletableFuture[]::new))
+        .handle((_, _) -> keys)
+        .completeOnTimeout(keys, TO_CONNECT.toSeconds(), TimeUnit.SECONDS);
+  }
+
   /** How many of these incarnations are no longer live. */
   public long countGone(List<ServerStatus> servers) {
     List<Long> live = liveServers().stream().map(ServerStatus::getIncarnation).toList();
@@ -165,15 +222,21 @@ public sealed class Session implements AutoCloseable permits Stage {
 
   /** What each of {@code servers} has now. All members ask together, and are told the same. */
   public List<Holding> holdingsOf(List<ServerStatus> servers) throws InterruptedException {
-    return team.gather("the map", Holding.class, team.isFirst() ? look(servers) : List.of());
+    return holdingsOf(servers, Integer.MAX_VALUE);
   }
 
-  private List<Holding> look(List<ServerStatus> servers) {
+  /** The same, with at most so many shards of each. */
+  public List<Holding> holdingsOf(List<ServerStatus> servers, int most)
+      throws InterruptedException {
+    return team.gather("the map", Holding.class, team.isFirst() ? look(servers, most) : List.of());
+  }
+
+  private List<Holding> look(List<ServerStatus> servers, int most) {
     Map<String, List<RowRange>> byServer = new LinkedHashMap<>();
     servers.forEach(server -> byServer.put(server.getName(), new ArrayList<>()));
     for (ShardInfo shard : load.shards()) {
       List<RowRange> held = shard.server() == null ? null : byServer.get(shard.server().getName());
-      if (held != null) {
+      if (held != null && held.size() < most) {
         held.add(Load.rowsOf(shard));
       }
     }

@@ -3,6 +3,7 @@ package io.refloat.drill.stage;
 import io.refloat.drill.DrillRun;
 import io.refloat.drill.history.Violation;
 import io.refloat.drill.load.Load;
+import io.refloat.drill.members.Team;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.Executors;
@@ -15,11 +16,13 @@ final class Ticker implements AutoCloseable {
 
   private final DrillRun run;
   private final Load load;
+  private final Team team;
   private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
   private final Set<String> told = new HashSet<>();
   private Load.Progress last;
 
-  Ticker(DrillRun run, Load load) {
+  Ticker(DrillRun run, Load load, Team team) {
+    this.team = team;
     this.run = run;
     this.load = load;
     last = load.progress();
@@ -29,12 +32,13 @@ final class Ticker implements AutoCloseable {
   private void tick() {
     Load.Progress now = load.progress();
     run.step(
-        "  here: %,d writes/s (%,d in all), %,d unanswered, %,d rows/s scanned"
+        "  here: %,d writes/s (%,d in all), %,d unanswered, %,d rows/s scanned%s"
             .formatted(
                 (now.writes() - last.writes()) / EVERY_S,
                 now.writes(),
                 now.unanswered(),
-                (now.scannedRows() - last.scannedRows()) / EVERY_S));
+                (now.scannedRows() - last.scannedRows()) / EVERY_S,
+                team.awaited().map(whom -> "; waiting " + whom).orElse("")));
     for (Violation violation : now.broken()) {
       if (told.add(violation.promise().name())) {
         run.step("VIOLATION " + violation);

@@ -13,19 +13,25 @@ import io.refloat.drill.history.RowKeys;
 import io.refloat.drill.history.RowRange;
 import io.refloat.drill.history.Violation;
 import io.refloat.drill.members.Roster;
+import io.refloat.drill.members.Stragglers;
 import io.refloat.drill.members.Team;
 import io.refloat.protocol.Address;
+import io.refloat.simulation.Links;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three members, each on a machine of its own, put load on the toy store. */
@@ -120,6 +126,66 @@ class TeamLoadTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rowsThatASlowMemberLeavesMustStayAbsent(boolean oneAppears) {
+    run(
+        1,
+        null,
+        it -> {
+          var stragglers = new Stragglers(it.team);
+          BooleanSupplier enough =
+              () -> {
+                if (it.team.member() == 1 && !stragglers.getAsBoolean()) {
+                  crawl(it.node);
+                }
+                return stragglers.getAsBoolean();
+              };
+          List<Long> rows = Collections.nCopies(MEMBERS, (long) ROWS_EACH);
+          long written = it.load.fill(SHARES, rows, 100, new Writers(1, 10), enough);
+          assertThat(written).isBetween(2L * ROWS_EACH, 2L * ROWS_EACH + ROWS_EACH / 2);
+
+          if (oneAppears && it.team.isFirst()) {
+            var fill = new Fill(0, SHARES, ROWS_EACH);
+            long row = fill.row(fill.partOf(1, MEMBERS).numberAtTurn(ROWS_EACH - 1));
+            RowFormat format = it.load.ledger().format.withRowBytes(100);
+            it.client.table("load").write(format.put(row, BulkRows.numberFor(row)));
+          }
+          assertThat(it.load.verify().violations())
+              .extracting(Violation::summary)
+              .isEqualTo(
+                  oneAppears
+                      ? List.of("a scan gave a bulk row whose write was refused")
+                      : List.of());
+        });
+  }
+
+  private static void crawl(SimulatedNode node) {
+    try {
+      node.sleep(ofSeconds(1));
+    } catch (InterruptedException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "LOSES_A_PUT")
+  @NullSource
+  void aClockKnownOnlyToSomeMillisecondsWidensTheCheckAndFailsNothing(@Nullable Flaw flaw) {
+    run(
+        1,
+        flaw,
+        links -> links.delay(ADDRESSES.get(1).host(), ofMillis(12)),
+        it -> {
+          it.fillAndSendFor(3);
+          if (it.team.member() == 1) {
+            assertThat(it.team.clockError()).isGreaterThan(ofMillis(5));
+          }
+          assertThat(it.load.verify().violations().stream().map(Violation::promise).distinct())
+              .isEqualTo(flaw == null ? List.of() : List.of(flaw.caughtBy));
+        });
+  }
+
   @Test
   void membersMayFillWhileTheirTrafficScansTheSameRows() {
     run(
@@ -190,10 +256,16 @@ class TeamLoadTest {
    * none.
    */
   private static void run(long seed, @Nullable Flaw flaw, Script script, String... failure) {
+    run(seed, flaw, _ -> {}, script, failure);
+  }
+
+  private static void run(
+      long seed, @Nullable Flaw flaw, Consumer<Links> network, Script script, String... failure) {
     List<String> words = List.of(failure);
     Simulation.run(
         seed,
         simulation -> {
+          network.accept(simulation.links());
           ToyStore.start(simulation.node("toy"), flaw);
           var endings = new ArrayList<CompletableFuture<String>>();
           for (int member = 0; member < MEMBERS; member++) {

@@ -52,7 +52,7 @@ public final class DemoCommand extends DrillSubcommand {
               .note(
                   "The recovery has begun. Killing %s, the active one, with %d shards offline."
                       .formatted(node, offline));
-      case Event.Measured _ -> {}
+      case Event.Recovered _, Event.Observed _, Event.Measured _ -> {}
       case Event.ShardsBack(int back, int orphans, Duration sinceFault) -> {
         if (back != shown) {
           shown = back;

@@ -131,6 +131,13 @@ public abstract class DrillSubcommand extends Subcommand {
       throw new CommandFailure(
           "failed with seed " + seed + ": " + verdict.violations().getFirst() + clock + kept);
     }
+    if (verdict.findings().map(Drill.Findings::figures).orElse(null)
+            instanceof Drill.MayFallShort run
+        && !run.shortfalls().isEmpty()) {
+      throw new CommandFailure(
+          "every promise was kept, but this was not the run that was planned: "
+              + String.join("; ", run.shortfalls()));
+    }
   }
 
   private DrillRun.Venue venue() {

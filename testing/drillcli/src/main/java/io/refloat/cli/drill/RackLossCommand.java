@@ -220,8 +220,14 @@ final class RackLossCommand extends MeasuringSubcommand {
    * On machines that are paid for, the figures should not depend on the check's being waited out.
    */
   private void tell(Event event) {
-    if (fault == Fault.OUTSIDE && event instanceof Event.Measured measured) {
-      output().note("FIGURES " + Output.toJson(measured.figures()));
+    if (fault != Fault.OUTSIDE) {
+      return;
+    }
+    switch (event) {
+      case Event.Recovered recovered -> output().note("TIMES " + Output.toJson(recovered));
+      case Event.Observed observed -> output().note("LOSS " + Output.toJson(observed.figures()));
+      case Event.Measured measured -> output().note("FIGURES " + Output.toJson(measured.figures()));
+      case Event.ClusterUp _, Event.RackLost _, Event.CoordinatorKilled _, Event.ShardsBack _ -> {}
     }
   }
 
