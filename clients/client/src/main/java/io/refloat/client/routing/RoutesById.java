@@ -1,5 +1,6 @@
 package io.refloat.client.routing;
 
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +38,8 @@ final class RoutesById {
     slots[slot] = null;
     size--;
     // Those that follow may have been placed beyond the gap, where no search would now get.
-    for (ShardRoute next; (next = slots[slot = after(slot)]) != null; ) {
+    for (slot = after(slot); slots[slot] != null; slot = after(slot)) {
+      ShardRoute next = Objects.requireNonNull(slots[slot]);
       slots[slot] = null;
       slots[slotOf(next.shardId)] = next;
     }
