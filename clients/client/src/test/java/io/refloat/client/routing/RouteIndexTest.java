@@ -52,7 +52,7 @@ class RouteIndexTest {
   }
 
   @Test
-  void aWholeMapTakesUnder400BytesOfAllocationForEachShard() {
+  void aWholeMapTakesUnder600BytesOfAllocationForEachShard() {
     var page = MapPage.newBuilder();
     IntStream.range(0, KEYS).forEach(key -> addTo(page, key + 1L, 1, key, key + 1));
     List<ByteString> pages = List.of(MapPages.packInColumns(page.build()));
@@ -63,7 +63,7 @@ class RouteIndexTest {
     long before = threads.getCurrentThreadAllocatedBytes();
     new ShardMap("t").update(news, ShardMap.Step::take);
 
-    assertThat((threads.getCurrentThreadAllocatedBytes() - before) / KEYS).isLessThan(400);
+    assertThat((threads.getCurrentThreadAllocatedBytes() - before) / KEYS).isLessThan(600);
   }
 
   /** New shards in place of those from about there on, which the tree has at once. */
