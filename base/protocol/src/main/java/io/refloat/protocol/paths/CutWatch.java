@@ -3,6 +3,7 @@ package io.refloat.protocol.paths;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
+import io.refloat.protocol.paths.PeerChannel.Echo;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
@@ -27,33 +28,30 @@ final class CutWatch {
   /** A long cut's end may be noticed this part of its length late. */
   private static final int PRECISION = 16;
 
-  /** Its lock also guards the members of each. */
-  private static final Map<Key, CutWatch> RUNNING = new HashMap<>();
+  /**
+   * More take turns. When hundreds of peers are silent it is mostly this machine's link that is
+   * full, and twenty knocks a second at each would keep it so.
+   */
+  private static final int WATCHES_AT_FULL_PACE = 64;
 
-  private record Key(Environment environment, Address peer) {}
+  private static final Map<Address, CutWatch> OF_THE_PROCESS = new HashMap<>();
 
-  private static final class Member {
-    final BooleanSupplier isSilent;
-    final Runnable onEnd;
-    final long sinceNanos;
-    boolean wasCut;
-
-    Member(BooleanSupplier isSilent, Runnable onEnd, long sinceNanos) {
-      this.isSilent = isSilent;
-      this.onEnd = onEnd;
-      this.sinceNanos = sinceNanos;
-    }
-  }
+  private record Member(BooleanSupplier isSilent, Runnable onEnd, long sinceNanos) {}
 
   private final PeerPaths paths;
-  private final Key key;
+  private final Address peer;
 
-  /** Oldest first. */
+  /** Oldest first. Guarded by the table of watches. */
   private final List<Member> members = new ArrayList<>();
 
-  private CutWatch(PeerPaths paths, Key key) {
+  private CutWatch(PeerPaths paths, Address peer) {
     this.paths = paths;
-    this.key = key;
+    this.peer = peer;
+  }
+
+  /** A table of the watches that are running, which is also their lock. */
+  static Map<Address, CutWatch> tableFor(Environment environment) {
+    return environment.equals(Environment.system()) ? OF_THE_PROCESS : new HashMap<>();
   }
 
   /**
@@ -61,13 +59,12 @@ final class CutWatch {
    * Neither blocks.
    */
   static void join(PeerPaths paths, Address peer, BooleanSupplier isSilent, Runnable onEnd) {
-    var key = new Key(paths.environment, peer);
-    synchronized (RUNNING) {
-      CutWatch watch = RUNNING.get(key);
+    synchronized (paths.watches) {
+      CutWatch watch = paths.watches.get(peer);
       if (watch == null) {
-        watch = new CutWatch(paths, key);
+        watch = new CutWatch(paths, peer);
         paths.start("watch-cut", watch::run);
-        RUNNING.put(key, watch);
+        paths.watches.put(peer, watch);
       }
       watch.members.add(new Member(isSilent, onEnd, paths.environment.nanos()));
     }
@@ -75,51 +72,70 @@ final class CutWatch {
 
   private void run() {
     try {
-      for (List<Member> present = present(); !present.isEmpty(); present = present()) {
-        knockFor(present);
+      while (!present().isEmpty()) {
+        try (var first = new FirstKnock(peer, paths.environment)) {
+          knockUntilAnswered(first);
+        }
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     } finally {
-      synchronized (RUNNING) {
-        RUNNING.remove(key, this);
+      synchronized (paths.watches) {
+        paths.watches.remove(peer, this);
       }
     }
   }
 
   /** Once there are none, nobody can join. */
   private List<Member> present() {
-    synchronized (RUNNING) {
+    synchronized (paths.watches) {
       if (members.isEmpty()) {
-        RUNNING.remove(key, this);
+        paths.watches.remove(peer, this);
       }
       return List.copyOf(members);
     }
   }
 
-  private void knockFor(List<Member> present) throws InterruptedException {
+  private void knockUntilAnswered(FirstKnock first) throws InterruptedException {
     Environment environment = paths.environment;
-    long start = environment.nanos();
-    // Something that arrives may be the first sign of the end, so each gets one more try.
-    List<Member> leaving = present.stream().filter(it -> !isStillDue(it)).toList();
-    Duration lasted = environment.since(present.get(present.size() - 1).sinceNanos);
-    Duration wait = paths.roundTrips().plus(lasted.dividedBy(PRECISION));
-    try (var socket = new Socket(Proxy.NO_PROXY)) {
-      socket.connect(
-          new InetSocketAddress(key.peer.host(), key.peer.port()),
-          Math.toIntExact(wait.toMillis()));
-      dismiss(present);
-      present.stream().filter(it -> it.wasCut).forEach(it -> it.onEnd.run());
-    } catch (IOException e) {
-      if (Network.refused(e)) {
+    environment.sleep(shortestWait());
+    for (List<Member> present = present(); !present.isEmpty(); present = present()) {
+      if (first.isAnswered()) {
         dismiss(present);
         return;
       }
-      dismiss(leaving);
-      if (noteCut()) {
-        // An unreachable network says so at once.
-        environment.sleep(wait.minus(environment.since(start)));
+      // Something that arrives may be the first sign of the end, so each gets one more try.
+      List<Member> leaving = present.stream().filter(it -> !isStillDue(it)).toList();
+      long start = environment.nanos();
+      Duration lasted = environment.since(present.get(present.size() - 1).sinceNanos);
+      Duration wait = shortestWait().plus(lasted.dividedBy(PRECISION));
+      Echo echo = knock(wait);
+      if (echo != Echo.NONE) {
+        dismiss(present);
+        if (echo == Echo.ANSWERED && !first.isAnswered()) {
+          present.forEach(it -> it.onEnd.run());
+        }
+        return;
       }
+      dismiss(leaving);
+      // An unreachable network says so at once.
+      environment.sleep(wait.minus(environment.since(start)));
+    }
+  }
+
+  private Echo knock(Duration wait) {
+    try (var socket = new Socket(Proxy.NO_PROXY)) {
+      socket.connect(
+          new InetSocketAddress(peer.host(), peer.port()), Math.toIntExact(wait.toMillis()));
+      return Echo.ANSWERED;
+    } catch (IOException e) {
+      return Network.refused(e) ? Echo.REFUSED : Echo.NONE;
+    }
+  }
+
+  private Duration shortestWait() {
+    synchronized (paths.watches) {
+      return paths.roundTrips().multipliedBy(1 + paths.watches.size() / WATCHES_AT_FULL_PACE);
     }
   }
 
@@ -128,16 +144,8 @@ final class CutWatch {
         && paths.environment.since(member.sinceNanos).compareTo(paths.timeouts.lastResort()) <= 0;
   }
 
-  /** Also for those that joined during the try. False if there is nobody. */
-  private boolean noteCut() {
-    synchronized (RUNNING) {
-      members.forEach(it -> it.wasCut = true);
-      return !members.isEmpty();
-    }
-  }
-
   private void dismiss(List<Member> some) {
-    synchronized (RUNNING) {
+    synchronized (paths.watches) {
       members.removeAll(some);
     }
   }

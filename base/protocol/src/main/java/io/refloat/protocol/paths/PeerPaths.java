@@ -49,6 +49,7 @@ public final class PeerPaths implements AutoCloseable {
   final Timeouts timeouts;
   final SearchBudget searches = new SearchBudget();
   final Environment environment;
+  final Map<Address, CutWatch> watches;
 
   private final Metrics.Counter changes;
   private final Runnable awaitOwnLoops;
@@ -87,6 +88,7 @@ public final class PeerPaths implements AutoCloseable {
     this.channels = channels;
     this.timeouts = timeouts;
     this.environment = environment;
+    watches = CutWatch.tableFor(environment);
     relay = new RelayService(this);
     introductions = new RelayCandidates(environment);
     changes =

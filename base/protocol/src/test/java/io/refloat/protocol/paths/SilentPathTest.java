@@ -38,7 +38,9 @@ class SilentPathTest {
   private final Address peer = new Address("127.0.0.1", door.getLocalPort());
   private Runnable onTurnOfLoops = () -> {};
   private Runnable afterKnock = () -> {};
+  private int queued;
   private int knocks;
+  private Duration lastWait = Duration.ZERO;
 
   /** A watch sleeps once after each connection that was not taken. */
   private final HeldTime time =
@@ -46,6 +48,7 @@ class SilentPathTest {
         @Override
         public void sleep(Duration duration) {
           assertThat(++knocks).isLessThan(10);
+          lastWait = duration;
           afterKnock.run();
         }
       };
@@ -118,7 +121,7 @@ class SilentPathTest {
         };
 
     time.takeThreads(WATCH).forEach(Runnable::run);
-    assertThat(knocks).isEqualTo(3);
+    assertThat(knocks).isEqualTo(4);
     tick(20);
     assertThat(time.takeThreads(WATCH)).isEmpty();
 
@@ -136,11 +139,77 @@ class SilentPathTest {
     call();
     callOn(second.channel());
     tick(2);
-    afterKnock = this::emptyBacklog;
+    afterKnock =
+        () -> {
+          time.pass(Duration.ofSeconds(1));
+          if (knocks == 2) {
+            emptyBacklog();
+          }
+        };
 
     assertThat(time.takeThreads(WATCH)).singleElement().satisfies(Runnable::run);
 
     assertThat(time.takeThreads("reconnect")).hasSize(2);
+  }
+
+  /** The first knock gets through when it is repeated, but by the watch's clock no time passes. */
+  @Test
+  void aLinkThatIsOnlySlowIsNotTakenForACut() {
+    assertThatThrownBy(this::fillBacklog).isInstanceOf(SocketTimeoutException.class);
+    connect();
+    call();
+    tick(2);
+    afterKnock =
+        () -> {
+          if (knocks == 2) {
+            awaitConnection();
+          }
+        };
+
+    assertThat(time.takeThreads(WATCH)).singleElement().satisfies(Runnable::run);
+
+    assertThat(knocks).isEqualTo(2);
+    assertThat(time.takeThreads("reconnect")).isEmpty();
+  }
+
+  @Test
+  void aWatchThatIsItselfLateFindsNoCut() {
+    connect();
+    call();
+    tick(2);
+    afterKnock =
+        () -> {
+          awaitConnection();
+          time.pass(Duration.ofSeconds(2));
+        };
+
+    assertThat(time.takeThreads(WATCH)).singleElement().satisfies(Runnable::run);
+
+    assertThat(time.takeThreads("reconnect")).isEmpty();
+  }
+
+  @Test
+  void watchesOfHundredsOfPeersKnockMoreSeldom() {
+    CutWatch.join(paths, peer, () -> true, () -> {});
+    Runnable watch = time.takeThreads(WATCH).get(0);
+    for (int port = 1; port < 640; port++) {
+      CutWatch.join(paths, new Address("never-called", port), () -> true, () -> {});
+    }
+
+    watch.run();
+
+    assertThat(lastWait).isGreaterThanOrEqualTo(paths.roundTrips().multipliedBy(10));
+  }
+
+  /** Takes those that fill the backlog, and then one more. */
+  private void awaitConnection() {
+    try {
+      for (int left = queued + 1; left > 0; left--) {
+        door.accept().close();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private void emptyBacklog() {
@@ -162,6 +231,7 @@ class SilentPathTest {
       var socket = new Socket();
       toClose.add(socket);
       socket.connect(door.getLocalSocketAddress(), 200);
+      queued++;
     }
   }
 
