@@ -4,12 +4,10 @@ import io.refloat.drill.history.Call;
 import io.refloat.drill.history.Promise;
 import io.refloat.drill.history.RowRange;
 import io.refloat.drill.history.Violation;
-import io.refloat.drill.history.Workers;
 import io.refloat.drill.members.Team;
-import io.refloat.environment.Environment;
 import java.util.List;
 
-/** Reads every row of the table once, each member of the team taking its part of the keys. */
+/** Reads every row of the table once, each member of the team taking as many parts as it can. */
 final class FullScan {
   private static final int THREADS = 16;
   private static final int THREADS_IN_A_TEAM = 64;
@@ -26,15 +24,14 @@ final class FullScan {
   }
 
   /** Takes roughly how many rows the table has, which must be the same for every member. */
-  void run(Environment environment, Team team, long rows) throws InterruptedException {
+  void run(Team team, long rows) throws InterruptedException {
     int own = Math.clamp(rows / team.size() / ROWS_PER_SCAN, 4, MOST_SCANS_OF_A_MEMBER);
     List<RowRange> parts = RowRange.ALL.cut(own * team.size());
-    Workers.run(
-        environment,
+    team.share(
         "full-scan",
         Math.min(team.size() == 1 ? THREADS : THREADS_IN_A_TEAM, own),
-        own,
-        turn -> scan(parts.get(team.member() * own + turn)));
+        parts.size(),
+        part -> scan(parts.get(part)));
   }
 
   /** One failure is enough: each further one would take the client's whole timeout. */

@@ -19,6 +19,7 @@ import io.refloat.drill.history.TableCall;
 import io.refloat.drill.history.UnaskedCall;
 import io.refloat.drill.history.Violation;
 import io.refloat.drill.history.Window;
+import io.refloat.drill.history.Workers;
 import io.refloat.drill.members.Team;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.Network;
@@ -434,7 +435,7 @@ public final class Load implements AutoCloseable {
     stop();
     long from = now();
     long rows = team.sum("the start of the scan", acknowledgedWrites());
-    new FullScan(requests, ledger).run(environment, team, rows);
+    new FullScan(requests, ledger).run(team, rows);
     fullScans.add(new Window(from, now()));
   }
 
@@ -453,16 +454,29 @@ public final class Load implements AutoCloseable {
     List<TableCall> operations = checkOperations(listed);
     List<TableCall> ofCluster = listed.stream().map(UnaskedCall::call).toList();
     History all = team.pool(ledger.recorder, clockError);
-    HistoryCheck.checkPart(
-        environment, CHECK_THREADS, all, team.member(), team.size(), ledger.violations);
     History own = ledger.recorder.finish();
     // Stricter than on all histories, in which another member's answer would end an outage.
-    new AvailabilityCheck(
-            plan.table(), firstShards, Stream.concat(excused.stream(), fullScans.stream()).toList())
-        .check(
-            own,
-            Stream.concat(operations.stream(), ofCluster.stream()).toList(),
-            ledger.violations);
+    var availability =
+        new AvailabilityCheck(
+            plan.table(),
+            firstShards,
+            Stream.concat(excused.stream(), fullScans.stream()).toList());
+    List<TableCall> changes = Stream.concat(operations.stream(), ofCluster.stream()).toList();
+    Workers.Task check =
+        part -> {
+          if (part == 0) {
+            HistoryCheck.checkPart(
+                environment, CHECK_THREADS, all, team.member(), team.size(), ledger.violations);
+          } else {
+            availability.check(own, changes, ledger.violations);
+          }
+        };
+    if (team.size() == 1) {
+      check.run(0);
+      check.run(1);
+    } else {
+      Workers.run(environment, "check", 2, 2, check); // on machines that are paid for
+    }
     return new LoadReport(
         team.gather("the violations", Violation.class, ledger.violations.list()),
         team.sum("the count of writes", acknowledgedWrites()),

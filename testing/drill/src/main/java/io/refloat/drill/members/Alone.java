@@ -2,6 +2,7 @@ package io.refloat.drill.members;
 
 import io.refloat.drill.history.History;
 import io.refloat.drill.history.Recorder;
+import io.refloat.drill.history.Workers;
 import io.refloat.environment.Environment;
 import java.time.Duration;
 import java.util.List;
@@ -44,5 +45,11 @@ final class Alone implements Team {
   @Override
   public History pool(Recorder recorder, Duration error) {
     return recorder.finish();
+  }
+
+  @Override
+  public void share(String topic, int threads, int tasks, Workers.Task task)
+      throws InterruptedException {
+    Workers.run(environment, topic, threads, tasks, task);
   }
 }

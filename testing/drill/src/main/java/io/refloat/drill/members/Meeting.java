@@ -2,10 +2,13 @@ package io.refloat.drill.members;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.base.Preconditions;
 import com.google.protobuf.BytesValue;
 import com.google.protobuf.UnsafeByteOperations;
 import io.refloat.drill.history.History;
 import io.refloat.drill.history.Recorder;
+import io.refloat.drill.history.Workers;
+import io.refloat.drill.members.Wire.Claim;
 import io.refloat.drill.members.Wire.Letter;
 import io.refloat.drill.members.Wire.Page;
 import io.refloat.environment.Environment;
@@ -15,11 +18,16 @@ import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +51,7 @@ final class Meeting implements Team, AutoCloseable {
   private int step;
 
   // Guarded by this:
+  private final Map<Integer, Map<Claim, Integer>> tasksGiven = new HashMap<>();
   private @Nullable Thread runner;
   private @Nullable String givenUpFor;
 
@@ -66,6 +75,7 @@ final class Meeting implements Team, AutoCloseable {
               post.receive(letter);
               return completedFuture(true);
             })
+        .add(Wire.CLAIM, claim -> completedFuture(taskFor(claim)))
         .add(Wire.GIVE_UP, reason -> completedFuture(endFor(reason)))
         .addBlocking(
             Wire.HISTORY,
@@ -192,6 +202,47 @@ final class Meeting implements Team, AutoCloseable {
     if (givenUpFor != null) {
       throw new IllegalStateException(givenUpFor);
     }
+  }
+
+  @Override
+  public void share(String topic, int threads, int tasks, Workers.Task task)
+      throws InterruptedException {
+    int after = step;
+    var serials = new AtomicInteger();
+    var done = new ConcurrentLinkedQueue<Integer>();
+    Workers.run(
+        environment,
+        topic,
+        threads,
+        threads,
+        _ -> {
+          for (int number; (number = claim(after, serials.getAndIncrement())) < tasks; ) {
+            task.run(number);
+            done.add(number);
+          }
+        });
+    List<Integer> all = gather(topic, Integer.class, List.copyOf(done));
+    Preconditions.checkState(
+        all.stream().sorted().toList().equals(IntStream.range(0, tasks).boxed().toList()),
+        "the members did not do each task of %s once",
+        topic);
+  }
+
+  private int claim(int after, int serial) throws InterruptedException {
+    requireNotGivenUp();
+    var claim = new Claim(after, member(), serial);
+    try {
+      return isFirst()
+          ? taskFor(claim)
+          : environment.await(post.ask(0, Wire.CLAIM, claim), FOR_A_PAGE);
+    } catch (ExecutionException | TimeoutException e) {
+      throw new IllegalStateException("cannot get a task from " + roster.nameOf(0), e);
+    }
+  }
+
+  private synchronized int taskFor(Claim claim) {
+    Map<Claim, Integer> given = tasksGiven.computeIfAbsent(claim.step(), _ -> new HashMap<>());
+    return given.computeIfAbsent(claim, _ -> given.size());
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.refloat.drill.members;
 import io.refloat.drill.history.History;
 import io.refloat.drill.history.Latencies;
 import io.refloat.drill.history.Recorder;
+import io.refloat.drill.history.Workers;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.Network;
 import java.time.Duration;
@@ -75,6 +76,12 @@ public interface Team {
   default Optional<String> awaited() {
     return Optional.empty();
   }
+
+  /**
+   * Has the team do tasks 0 to {@code tasks - 1}, each once. A member takes the next whenever one
+   * of its threads is free, so a slow one does few. Returns when all have been done.
+   */
+  void share(String topic, int threads, int tasks, Workers.Task task) throws InterruptedException;
 
   default boolean isFirst() {
     return member() == 0;

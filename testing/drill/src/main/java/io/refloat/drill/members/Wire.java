@@ -29,11 +29,18 @@ final class Wire {
   static final MethodDescriptor<Integer, Long> TIME =
       method("Time", Integer.class, json(Long.class));
 
+  /** Asks the first member for the number of a task. */
+  static final MethodDescriptor<Claim, Integer> CLAIM =
+      method("Claim", Claim.class, json(Integer.class));
+
   static final MethodDescriptor<Page, BytesValue> HISTORY =
       method("History", Page.class, ProtoUtils.marshaller(BytesValue.getDefaultInstance()));
 
   /** What a member brought to the team's meeting number {@code step}: a piece of a list. */
   record Letter(int member, int step, String topic, byte[] piece, boolean more) {}
+
+  /** For the work that follows meeting {@code step}. One that is sent again gets the same task. */
+  record Claim(int step, int member, int serial) {}
 
   record Page(int partition, int number) {}
 

@@ -215,7 +215,9 @@ final class Losses {
   private void reportSoFar(Team.Source<LossRecord> loss) throws InterruptedException {
     if (outside.isPresent()) {
       audience.accept(
-          new Event.Observed(loss.get().figures(session, setup, session.load().look(), List.of())));
+          new Event.Observed(
+              losses.size() + 1,
+              loss.get().figures(session, setup, session.load().look(), List.of())));
     }
   }
 

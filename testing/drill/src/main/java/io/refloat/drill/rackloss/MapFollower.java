@@ -35,7 +35,7 @@ final class MapFollower implements AutoCloseable {
   private final Map<Long, Place> byShard = new LinkedHashMap<>();
   private List<Probe> probes = List.of();
 
-  private record Place(RowRange rows, @Nullable String server, boolean serves) {}
+  private record Place(RowRange rows, @Nullable String server) {}
 
   MapFollower(Session session) {
     coordinator =
@@ -101,8 +101,7 @@ final class MapFollower implements AutoCloseable {
               : RowRange.ofKeys(
                   shard.getRange().getStart().toByteArray(),
                   shard.getRange().getEnd().toByteArray());
-      boolean serves = shard.getState() == ShardLocation.State.OPEN;
-      var place = new Place(rows, names.get(shard.getIncarnation()), serves);
+      var place = new Place(rows, names.get(shard.getIncarnation()));
       byShard.put(shard.getShardId(), place);
       tell(place);
     }
@@ -112,7 +111,7 @@ final class MapFollower implements AutoCloseable {
     for (Probe probe : probes) {
       if (probe.server().getName().equals(place.server())) {
         probe.hold(place.rows());
-      } else if (place.serves()) {
+      } else if (place.server() != null) {
         probe.release(place.rows());
       }
     }

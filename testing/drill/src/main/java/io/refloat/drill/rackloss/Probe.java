@@ -83,7 +83,7 @@ final class Probe {
     }
   }
 
-  /** Another server serves these rows. */
+  /** Another server has these rows, or is opening them. */
   synchronized void release(RowRange rows) {
     for (var entry = held.floorEntry(rows.last());
         entry != null && Long.compareUnsigned(entry.getValue().rows.last(), rows.first()) >= 0;
@@ -113,7 +113,7 @@ final class Probe {
     return (int) all().filter(Shard::isBack).count();
   }
 
-  /** Whether every shard has answered, and serves elsewhere. */
+  /** Whether every shard has answered, and is elsewhere. */
   synchronized boolean isOver() {
     return held.isEmpty() && back() == shards();
   }

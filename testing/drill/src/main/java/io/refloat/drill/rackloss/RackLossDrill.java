@@ -46,7 +46,7 @@ public final class RackLossDrill implements Drill {
         implements Event {}
 
     /** One loss's figures as the rack is told to return, without the calls that still wait. */
-    record Observed(RackLossFigures figures) implements Event {}
+    record Observed(int loss, RackLossFigures figures) implements Event {}
 
     /** All the figures are known. The long check of the record is still to come. */
     record Measured(RackLossResult figures) implements Event {}

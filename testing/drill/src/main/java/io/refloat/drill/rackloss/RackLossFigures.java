@@ -226,6 +226,7 @@ public record RackLossFigures(
    * @param sentS after the fault; harmless unless it is later than the first shard's opening
    * @param faultSpreadS from the loss of the first server to that of the last
    * @param clockErrorMs the most by which any member's clock can have differed from the first's
+   * @param lastAnswerOfMembersS from the fault until each member's part of the orphans was back
    */
   public record Probe(
       double withNoFaultMs,
@@ -233,7 +234,8 @@ public record RackLossFigures(
       List<Double> onSurvivorsMs,
       double sentS,
       double faultSpreadS,
-      double clockErrorMs) {
+      double clockErrorMs,
+      List<Double> lastAnswerOfMembersS) {
     static Probe of(Strike.Result strike, List<Duration> onSurvivors, Duration clockError) {
       List<Double> onDoomed = strike.rehearsals().stream().map(Units::millis).toList();
       return new Probe(
@@ -242,7 +244,10 @@ public record RackLossFigures(
           onSurvivors.stream().map(Units::millis).toList(),
           seconds(strike.blackout().untilProbed()),
           seconds(strike.blackout().faultSpread()),
-          millis(clockError));
+          millis(clockError),
+          strike.lastAnswerOfMembers().stream()
+              .map(it -> seconds(strike.blackout().sinceFault(it)))
+              .toList());
     }
   }
 

@@ -6,6 +6,7 @@ import io.refloat.drill.load.ExpiryCounts;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * The result of a rack-loss drill. The figures of its first loss are its own fields, since a real
@@ -46,5 +47,9 @@ public record RackLossResult(
         cacheMb,
         refusalsByCause,
         losses.subList(1, losses.size()));
+  }
+
+  public List<RackLossFigures> losses() {
+    return Stream.concat(Stream.of(first), laterLosses.stream()).toList();
   }
 }

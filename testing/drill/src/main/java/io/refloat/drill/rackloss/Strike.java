@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -63,6 +64,7 @@ final class Strike {
       Effort calm,
       Optional<CpuPerWrite> cost,
       Blackout blackout,
+      List<Long> lastAnswerOfMembers,
       Optional<Long> electionNanos,
       Optional<Usage> spent) {}
 
@@ -110,8 +112,18 @@ final class Strike {
       List<Fall> own = awaitBack(probes, site.lose(probes));
       Optional<Usage> spent = site.spentSinceFault();
       Blackout blackout = blackoutOf(own, before, coordinators);
-      return new Result(rehearsals, waits, calm, cost, blackout, site.electionNanos(), spent);
+      List<Long> ends =
+          team.gather("the members' last answers", Long.class, List.of(endOf(own, blackout)));
+      return new Result(rehearsals, waits, calm, cost, blackout, ends, site.electionNanos(), spent);
     }
+  }
+
+  /** A member that is short of processors shows here, whichever heirs it asked. */
+  private static long endOf(List<Fall> own, Blackout blackout) {
+    var counted = new HashSet<>(blackout.orphans());
+    return own.stream()
+        .mapToLong(fall -> fall.with(counted::contains).lastBackNanos())
+        .reduce(blackout.faultNanos(), Math::max);
   }
 
   private List<InspectReply> survey() {
@@ -145,7 +157,7 @@ final class Strike {
     for (Fall fall : own) {
       Duration away = Duration.ofNanos(fall.lastBackNanos() - fall.faultNanos());
       run.step(
-          "%d shards of %s were back %.3f s after its loss"
+          "%d probes of %s's shards were answered %.3f s after its loss"
               .formatted(fall.orphans().size(), fall.victim().name(), seconds(away)));
     }
     List<Fall> seen = team.gather("the end of the blackout", Fall.class, own);

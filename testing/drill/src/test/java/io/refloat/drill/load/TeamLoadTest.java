@@ -24,6 +24,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -158,6 +159,25 @@ class TeamLoadTest {
                       ? List.of("a scan gave a bulk row whose write was refused")
                       : List.of());
         });
+  }
+
+  @Test
+  void aSlowMemberIsLeftFewOfTheSharedTasks() {
+    var done = new ConcurrentSkipListMap<Integer, Integer>();
+    run(
+        1,
+        null,
+        it ->
+            it.team.share(
+                "tasks",
+                2,
+                60,
+                task -> {
+                  it.node.sleep(ofMillis(it.team.member() == 1 ? 5_000 : 100));
+                  assertThat(done.put(task, it.team.member())).isNull();
+                }));
+    assertThat(done).hasSize(60);
+    assertThat(Collections.frequency(done.values(), 1)).isEqualTo(2);
   }
 
   private static void crawl(SimulatedNode node) {

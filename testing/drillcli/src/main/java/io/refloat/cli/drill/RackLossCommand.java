@@ -11,6 +11,7 @@ import io.refloat.drill.load.Skew;
 import io.refloat.drill.rackloss.Outside;
 import io.refloat.drill.rackloss.RackLossDrill;
 import io.refloat.drill.rackloss.RackLossDrill.Event;
+import io.refloat.drill.rackloss.RackLossFigures;
 import io.refloat.drill.rackloss.RackLossPlan;
 import io.refloat.drill.rackloss.RackLossPlan.CoordinatorFate;
 import io.refloat.drill.rackloss.RackLossPlan.Extent;
@@ -19,6 +20,8 @@ import io.refloat.drill.rackloss.RackLossPlan.Log;
 import io.refloat.drill.rackloss.RackLossPlan.Loss;
 import io.refloat.drill.rackloss.RackLossPlan.Rate;
 import io.refloat.drill.rackloss.RackLossPlan.Timing;
+import io.refloat.drill.rackloss.RackLossResult;
+import io.refloat.drill.rackloss.TimeTable;
 import io.refloat.drill.stage.NodeOptions;
 import io.refloat.drill.stage.NodeOptions.Reader;
 import io.refloat.localcluster.Role;
@@ -225,8 +228,14 @@ final class RackLossCommand extends MeasuringSubcommand {
     }
     switch (event) {
       case Event.Recovered recovered -> output().note("TIMES " + Output.toJson(recovered));
-      case Event.Observed observed -> output().note("LOSS " + Output.toJson(observed.figures()));
-      case Event.Measured measured -> output().note("FIGURES " + Output.toJson(measured.figures()));
+      case Event.Observed(int loss, RackLossFigures figures) -> {
+        output().note("LOSS " + Output.toJson(figures));
+        output().note(TimeTable.of(loss, List.of(figures)));
+      }
+      case Event.Measured(RackLossResult figures) -> {
+        output().note("FIGURES " + Output.toJson(figures));
+        output().note(TimeTable.of(1, figures.losses()));
+      }
       case Event.ClusterUp _, Event.RackLost _, Event.CoordinatorKilled _, Event.ShardsBack _ -> {}
     }
   }

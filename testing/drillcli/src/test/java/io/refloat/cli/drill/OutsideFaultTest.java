@@ -66,7 +66,10 @@ class OutsideFaultTest {
       assertThat(result.get("blackout_from_detection_s").asDouble()).isPositive();
       assertThat(result.at("/phases/detect_s").asDouble()).isPositive();
       assertThat(result.at("/setup/members").asInt()).isEqualTo(2);
-      assertThat(printedBy(0)).containsSubsequence("BLACKOUT", "FIGURES", "scanning");
+      assertThat(printedBy(0))
+          .containsSubsequence(
+              "BLACKOUT", "TIMES", "RETURN", "LOSS", "| heir has opened | ", "FIGURES", "scanning");
+      assertThat(result.get("as_planned").asBoolean()).isTrue();
     }
   }
 
