@@ -23,7 +23,7 @@ import java.util.stream.Stream;
  */
 final class Probe {
   /** If the map has a shard on its server for so long after an answer, that server answered. */
-  private static final long AGAIN_AFTER_NANOS = Duration.ofMillis(500).toNanos();
+  private static final long AGAIN_AFTER_NANOS = Duration.ofSeconds(2).toNanos();
 
   private final ServerStatus server;
   private final Predicate<RowRange> isOwn;

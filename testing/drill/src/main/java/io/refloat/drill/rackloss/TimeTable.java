@@ -19,8 +19,8 @@ import java.util.stream.Stream;
 
 /** Where the time of some losses went, as tables in Markdown. */
 public final class TimeTable {
-  /** An heir with so many times the usual shards or tail had more work. */
-  private static final double MORE_WORK = 1.5;
+  /** Times the usual heir's shards, tail or wait for processors. */
+  private static final double MUCH_MORE = 1.5;
 
   /** Of a machine's time. With more stolen it was robbed, and with less idle it was busy. */
   private static final int NOTABLE_PERCENT = 15;
@@ -110,15 +110,17 @@ public final class TimeTable {
   }
 
   /** A guess from the figures that stand beside it. */
-  static String causeOf(Heir heir, Heir usual) {
+  private static String causeOf(Heir heir, Heir usual) {
     String part = mostBehindIn(heir, usual);
-    Machine machine = useIn(part, heir).machinePercent();
+    Use use = useIn(part, heir);
+    Machine machine = use.machinePercent();
     if (machine.stolen() > NOTABLE_PERCENT) {
       return "a robbed machine";
-    } else if (heir.shards() > MORE_WORK * usual.shards()
-        || (part.equals("the tail") && heir.tailKb() > MORE_WORK * usual.tailKb())) {
+    } else if (heir.shards() > MUCH_MORE * usual.shards()
+        || (part.equals("the tail") && heir.tailKb() > MUCH_MORE * usual.tailKb())) {
       return "more work";
-    } else if (machine.computing() > 0 && machine.idle() < NOTABLE_PERCENT) {
+    } else if ((machine.computing() > 0 && machine.idle() < NOTABLE_PERCENT)
+        || use.waitedForProcessorMs() > MUCH_MORE * useIn(part, usual).waitedForProcessorMs()) {
       return "a busy machine";
     }
     return "waiting for others";

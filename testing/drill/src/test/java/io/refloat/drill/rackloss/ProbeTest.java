@@ -49,7 +49,7 @@ class ProbeTest {
     assertThat(asked()).containsExactly(LOW);
     assertThat(probe.isOver()).isFalse();
 
-    now += Duration.ofSeconds(1).toNanos();
+    now += Duration.ofSeconds(3).toNanos();
     assertThat(asked()).containsExactly(LOW, LOW);
   }
 
