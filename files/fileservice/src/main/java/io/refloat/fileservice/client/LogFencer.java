@@ -12,7 +12,12 @@ import io.refloat.storage.StorageException.Reason;
 import io.refloat.storage.StoragePath;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BiFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +35,10 @@ final class LogFencer {
   private final Sealer sealer;
   private final ListedLosses losses;
   private final BiFunction<StoragePath, FencedLog.Span, LogReader> spans;
+
+  /** The preparations that are under way. Each ends with the chain that its seal left, if any. */
+  private final Map<StoragePath, CompletableFuture<Optional<SegmentChain>>> preparing =
+      new ConcurrentHashMap<>();
 
   LogFencer(
       NodeDirectory nodes,
@@ -54,12 +63,20 @@ final class LogFencer {
 
   /** With every segment sealed, the mark is all that is left to do. */
   List<FencedLog.Span> prepare(StoragePath path) {
-    return fences
-        .lookUp(path)
-        .map(log -> new SegmentChain(path, log))
-        .flatMap(chain -> sealer.seal(chain, chain.open()))
-        .map(chain -> chain.sealedPart().spans())
-        .orElse(List.of());
+    var ended = new CompletableFuture<Optional<SegmentChain>>();
+    preparing.putIfAbsent(path, ended);
+    Optional<SegmentChain> sealed = Optional.empty();
+    try {
+      sealed =
+          fences
+              .lookUp(path)
+              .map(log -> new SegmentChain(path, log))
+              .flatMap(chain -> sealer.seal(chain, chain.open()));
+      return sealed.map(chain -> chain.sealedPart().spans()).orElse(List.of());
+    } finally {
+      preparing.remove(path, ended);
+      ended.complete(sealed);
+    }
   }
 
   FencedLog salvage(StoragePath path) {
@@ -124,9 +141,14 @@ final class LogFencer {
 
   private SegmentChain fenceOnce(StoragePath path, boolean mustExist) {
     long start = nodes.environment().nanos();
+    Optional<CompletableFuture<Optional<SegmentChain>>> preparation =
+        Optional.ofNullable(preparing.get(path));
     var marked = new SegmentChain(path, fences.mark(path, mustExist));
     Duration marking = nodes.environment().since(start);
-    SegmentChain sealed = marked.isFinal() ? marked : sealRest(marked);
+    SegmentChain sealed =
+        marked.isFinal()
+            ? marked
+            : preparation.flatMap(it -> endedBy(it, marked)).orElseGet(() -> sealRest(marked));
     Duration took = nodes.environment().since(start);
     logger
         .atLevel(took.compareTo(SLOW_FENCE) > 0 ? Level.INFO : Level.DEBUG)
@@ -137,6 +159,25 @@ final class LogFencer {
             marking.toMillis(),
             marked.open().size());
     return sealed;
+  }
+
+  /**
+   * A seal that the catalog takes after the mark comes back with the mark, and so ends the fence
+   * unless the writer has gone on meanwhile. A second one beside it would only end later.
+   */
+  private Optional<SegmentChain> endedBy(
+      CompletableFuture<Optional<SegmentChain>> preparation, SegmentChain marked) {
+    try {
+      return nodes
+          .environment()
+          .await(preparation, nodes.timeouts().late().dividedBy(2))
+          .filter(it -> it.isFinal() && it.log().getId().equals(marked.log().getId()));
+    } catch (TimeoutException | ExecutionException e) {
+      return Optional.empty();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new StorageException(Reason.UNAVAILABLE, "interrupted while fencing", e);
+    }
   }
 
   /** Empty if somebody else has deleted it. */

@@ -51,6 +51,29 @@ class PreparedFenceTest {
         });
   }
 
+  @Test
+  void aFenceThatBeginsAmidThePreparationDoesNotSealAgain() {
+    RepairScenario.runAtNewest(
+        scratch,
+        5,
+        10,
+        it -> {
+          it.startLog(LOG, 5);
+          it.service.clients.getLast().pause();
+          it.service.fileNodes.forEach(
+              node -> it.service.simulation.links().delay(node.name, Duration.ofMillis(10)));
+          int before = (int) it.service.consensus.log().count();
+          it.driver.start("prepare", () -> it.client.prepareFence(LOG));
+          it.driver.sleep(Duration.ofMillis(10));
+          FencedLog fenced = it.client.fenceExistingLog(LOG);
+
+          assertThat(it.service.consensus.logFrom(before).filter(Command::hasEndLogs))
+              .as("the mark and one seal")
+              .hasSize(2);
+          assertThat(it.entriesIn(LOG, fenced)).isEqualTo(5);
+        });
+  }
+
   /** Preparations fall on every step of an append, and of the making of new segments. */
   @ParameterizedTest
   @ValueSource(ints = {3, 5})
