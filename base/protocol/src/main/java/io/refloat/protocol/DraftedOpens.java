@@ -26,6 +26,10 @@ public final class DraftedOpens {
     Key(Addressee to, long draft) {
       this(to.getGeneration(), to.getIncarnation(), draft);
     }
+
+    static Key ofStandby(Addressee to, long draft) {
+      return new Key(0, to.getIncarnation(), draft);
+    }
   }
 
   private final Map<Key, List<ShardCommand>> drafts = new ConcurrentHashMap<>();
@@ -50,12 +54,15 @@ public final class DraftedOpens {
 
   /** Keeps the request's opens, if it has any. */
   public PrepareReply keep(PrepareRequest request) {
-    if (request.getDraft() != 0) {
-      var key = new Key(request.getTo(), request.getDraft());
+    Key key =
+        request.getDraft() != 0
+            ? new Key(request.getTo(), request.getDraft())
+            : Key.ofStandby(request.getTo(), request.getStandbyDraft());
+    if (key.draft() != 0) {
       drafts.put(key, request.getOpensList());
       environment.after(keptFor, () -> drafts.remove(key));
     }
-    return PrepareReply.newBuilder().setKeepsDraft(request.getDraft() != 0).build();
+    return PrepareReply.newBuilder().setKeepsDraft(key.draft() != 0).build();
   }
 
   /**
@@ -72,6 +79,10 @@ public final class DraftedOpens {
   public Optional<CommandRequest> find(CommandRequest request) {
     if (request.getDraft() != 0) {
       return Optional.ofNullable(drafts.get(new Key(request.getTo(), request.getDraft())))
+          .or(
+              () ->
+                  Optional.ofNullable(
+                      drafts.get(Key.ofStandby(request.getTo(), request.getDraft()))))
           .map(opens -> spellOut(request, unpack(opens)));
     }
     List<ShardCommand> commands = request.getCommandsList();
@@ -93,7 +104,8 @@ public final class DraftedOpens {
 
   /** The request with just what is to be read ahead. */
   public static PrepareRequest withoutDraft(PrepareRequest request) {
-    PrepareRequest.Builder reads = request.toBuilder().clearOpens().clearDraft();
+    PrepareRequest.Builder reads =
+        request.toBuilder().clearOpens().clearDraft().clearStandbyDraft();
     for (ShardCommand command : request.getOpensList()) {
       Open open = command.getOpen();
       for (Bequest bequest : open.getBequestsList()) {

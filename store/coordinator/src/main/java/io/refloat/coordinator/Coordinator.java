@@ -77,6 +77,7 @@ public final class Coordinator implements AutoCloseable {
   private final ClusterTopology topology;
   private final FencePreparer fences;
   private final SilenceFeed silence = new SilenceFeed();
+  private final Succession succession;
   private final DomainWatch domains;
   private final ServerConnections connections;
   private final Timekeeping.Host clocks;
@@ -113,6 +114,7 @@ public final class Coordinator implements AutoCloseable {
     topology = new ClusterTopology(storage, known::all);
     fences =
         new FencePreparer(storage, topology, environment, settings.timeouts(), this::sealedAhead);
+    succession = new Succession(settings, environment, network, topology, silence);
     String machine = TimeWire.machine(settings.advertised().host(), settings.rack());
     clocks =
         new Timekeeping.Host(
@@ -145,6 +147,7 @@ public final class Coordinator implements AutoCloseable {
             known,
             topology,
             fences,
+            () -> succession.planHeirs(runner),
             seekers,
             starvation,
             environment,
@@ -270,6 +273,7 @@ public final class Coordinator implements AutoCloseable {
         new CoordinatorLeader(
             term, settings, clocks, known::all, topology, fences, stop, () -> leadership.set(null));
     next.stepWatcher = () -> stepWatcher;
+    next.headStart = succession.headStartOf(term.engine().generation(), started.join());
     leadership.set(next);
     return next;
   }

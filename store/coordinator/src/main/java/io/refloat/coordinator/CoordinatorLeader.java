@@ -113,6 +113,9 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
   /** Set before the term begins. See {@link Coordinator#watchSteps}. */
   Supplier<@Nullable StepWatcher> stepWatcher = () -> null;
 
+  /** So is this. */
+  Succession.HeadStart headStart = Succession.HeadStart.NONE;
+
   CoordinatorLeader(
       Term term,
       CoordinatorSettings settings,
@@ -155,7 +158,9 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
     lost = new LostAssignments(term, evictions, waves, detector::heard);
     var muster = new PlacementGate(detector, term.timeouts(), lost.rollCall(), lost::holdsBack);
 
-    vigil = new LivenessMonitor(term, detector, evictions, topology, waves, this::prepareForLossOf);
+    vigil =
+        new LivenessMonitor(
+            term, detector, evictions, topology, waves, this::prepareForLossOf, this::fence);
     time = new Timekeeping(term, clocks, settings.trustClocks(), vigil::evictSilent);
     var tails = new WalSplitPlanner(detector, settings.shortTailBytes());
     assignments = new AssignmentDriver(term, detector, muster, loads, tails, waves);
@@ -192,7 +197,8 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
     state.sliceAt(storer.weightOfManifest());
     receipts.begin(state);
     balancer.begin(state, topology.shunned());
-    lost.begin(transaction);
+    lost.begin(transaction, headStart.isLogWhole());
+    headStart.plans().ifPresent(it -> assignments.reassigner().adopt(state, it));
     state.observe(this::touched);
     state.servers().latest().forEach(server -> touched(server.incarnation()));
     state.unsettled().forEach(this::touched);
@@ -310,6 +316,10 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
     fences.prepareForServersAt(addresses);
   }
 
+  private void fence(IncarnationId server) {
+    deadLogs.fence(server);
+  }
+
   private void planHeirsOf(Set<String> addresses) {
     assignments.reassigner().prepareForLossOf(it -> addresses.contains(it.address().toString()));
   }
@@ -334,6 +344,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
     roster.tick(transaction);
     time.tick();
     lost.tick(transaction);
+    topology.setSettled(term.engine().generation(), lost.isSettled(transaction.state()));
     assignments.tick(transaction);
     vigil.tick(transaction);
     balancer.tick(transaction);

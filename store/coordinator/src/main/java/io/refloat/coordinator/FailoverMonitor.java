@@ -41,6 +41,7 @@ final class FailoverMonitor implements AutoCloseable {
   private final KnownCoordinators known;
   private final ClusterTopology topology;
   private final FencePreparer fences;
+  private final Runnable planHeirs;
   private final LocateWaiters seekers;
   private final PauseMonitor starvation;
   private final Environment environment;
@@ -66,6 +67,7 @@ final class FailoverMonitor implements AutoCloseable {
       KnownCoordinators known,
       ClusterTopology topology,
       FencePreparer fences,
+      Runnable planHeirs,
       LocateWaiters seekers,
       PauseMonitor starvation,
       Environment environment,
@@ -77,6 +79,7 @@ final class FailoverMonitor implements AutoCloseable {
     this.topology = topology;
     this.rivalsTurn = timeouts.takeover().dividedBy(3);
     this.fences = fences;
+    this.planHeirs = planHeirs;
     this.seekers = seekers;
     this.starvation = starvation;
     this.environment = environment;
@@ -110,6 +113,7 @@ final class FailoverMonitor implements AutoCloseable {
             .filter(it -> !silent.suspected().contains(it) && it.compareTo(own.getAddress()) < 0)
             .count();
     if (rank == 0) {
+      planHeirs.run();
       runner.logsOf(status.generation()).forEach(fences::prepare);
       if (lost.contains(status.activeName())) {
         fences.actOn(silent);

@@ -73,7 +73,8 @@ public final class AssignmentDriver {
     this.reassigner =
         new Reassigner(
             term,
-            new HeirPlanner(term, loads, tails, waves),
+            new HeirPlanner(
+                term.environment(), term.timeouts(), loads, tails, DraftSender.of(term, waves)),
             loads,
             tails,
             gate,
@@ -127,6 +128,7 @@ public final class AssignmentDriver {
       changed.addAll(awaitingGate);
       awaitingGate.clear();
     }
+    reassigner.tick();
     crashCounts.clearDue(transaction);
     flushes.rollBackDue(transaction);
     unplaced.place(transaction);

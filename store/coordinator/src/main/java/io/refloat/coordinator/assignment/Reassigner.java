@@ -74,6 +74,15 @@ public final class Reassigner {
     listener = next;
   }
 
+  /** For the start of a term. */
+  public void adopt(ClusterState state, StandbyPlanner standby) {
+    standby.take(state).ifPresent(planner::adopt);
+  }
+
+  void tick() {
+    planner.forgetOldPlans();
+  }
+
   /** Has heirs read ahead for the shards of these servers, which may be dead. For any thread. */
   public void prepareForLossOf(Predicate<ServerState> isLost) {
     term.engine().postAhead(transaction -> prepare(transaction, isLost));
@@ -148,7 +157,8 @@ public final class Reassigner {
     long epoch = logged.nextEpoch();
     for (HeirPlan.Part part : plan.parts()) {
       IncarnationId heir = part.heir().incarnation();
-      if (logged.isLiving(heir) && detector.isResponsive(heir) && isFit.test(state, heir)) {
+      // A new coordinator may have yet to hear from it.
+      if (logged.isLiving(heir) && !detector.isSlow(heir) && isFit.test(state, heir)) {
         transaction.change(new ClusterChange.ShardsAssigned(heir, part.ids()));
         byFirstEpoch.put(epoch, part);
         epoch += part.ids().size();
@@ -187,24 +197,20 @@ public final class Reassigner {
             .filter(it -> it.stage() == ServerState.Stage.LIVE && !isLost.test(it))
             .filter(it -> logged.isLiving(it.incarnation()) && isFit.test(state, it.incarnation()))
             .toList();
-    int online = survivors.stream().mapToInt(it -> state.shardsOn(it.incarnation()).size()).sum();
     // A verdict shows that most racks answer, even to a coordinator that has just begun.
     boolean hasHeirs =
         !term.silence().current().lost().isEmpty()
             || !gate.candidates(state, term.nanos()).isEmpty();
-    // After the loss of most servers, more will probably be back by then.
-    if (2 * online >= state.shards().size() && hasHeirs) {
-      // A slow one's part of the plan would not be followed, and its shards would be the last back.
-      List<ServerState> quick =
-          survivors.stream().filter(it -> !detector.isSlow(it.incarnation())).toList();
+    if (hasHeirs) {
       planner.plan(
-          transaction,
+          state,
           owners,
-          quick.isEmpty() ? survivors : quick,
+          survivors,
+          it -> !detector.mayBeSlow(it.incarnation()),
           it ->
               !isLost.test(it)
                   && logged.isLiving(it.incarnation())
-                  && (gate.isPresent(it) || gate.isShunned(it)));
+                  && (gate.isPresent(it) || detector.mayBeSlow(it.incarnation())));
     }
   }
 }

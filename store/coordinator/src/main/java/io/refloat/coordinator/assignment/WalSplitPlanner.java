@@ -10,6 +10,7 @@ import io.refloat.coordinator.state.ServerState;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -31,7 +32,7 @@ public final class WalSplitPlanner {
   private static final Comparator<ServerState> SCATTERED =
       Comparator.comparingInt(server -> server.name().hashCode() * 0x9E3779B9);
 
-  private final FailureDetector detector;
+  private final Predicate<ServerState> maySplit;
   private final long shortTailBytes;
 
   // The servers as they last were, by name and scattered. A rack's logs ask 80 times in a blackout.
@@ -39,7 +40,13 @@ public final class WalSplitPlanner {
   private List<ServerState> scattered = List.of();
 
   public WalSplitPlanner(FailureDetector detector, long shortTailBytes) {
-    this.detector = detector;
+    this(
+        it -> !detector.isSuspect(it.incarnation()) && !detector.mayBeSlow(it.incarnation()),
+        shortTailBytes);
+  }
+
+  WalSplitPlanner(Predicate<ServerState> maySplit, long shortTailBytes) {
+    this.maySplit = maySplit;
     this.shortTailBytes = shortTailBytes;
   }
 
@@ -110,8 +117,6 @@ public final class WalSplitPlanner {
   }
 
   private boolean isFit(ServerState server) {
-    return !server.isDead()
-        && !detector.isSuspect(server.incarnation())
-        && !detector.isSlow(server.incarnation());
+    return !server.isDead() && maySplit.test(server);
   }
 }

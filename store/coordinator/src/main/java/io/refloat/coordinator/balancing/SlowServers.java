@@ -8,12 +8,12 @@ import io.refloat.coordinator.balancing.SpeedHistory.Standing;
 import io.refloat.coordinator.core.CallResult;
 import io.refloat.coordinator.core.Term;
 import io.refloat.coordinator.detection.FailureDetector;
+import io.refloat.coordinator.detection.Laggards;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.IncarnationId;
 import io.refloat.coordinator.state.ServerState;
 import io.refloat.coordinator.state.ShardId;
 import io.refloat.environment.Backoff;
-import io.refloat.environment.StragglerRule;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -40,8 +40,6 @@ import org.slf4j.LoggerFactory;
 final class SlowServers {
   private static final Logger log = LoggerFactory.getLogger(SlowServers.class);
 
-  private static final long LEAST_SUSPICIOUS_NANOS = Duration.ofMillis(5).toNanos();
-  private static final int TIMES_THE_MEDIAN = 3;
   private static final int PEERS = 3;
   private static final int FEWEST_PEERS = 2;
 
@@ -214,12 +212,7 @@ final class SlowServers {
 
   /** The worst first, and never most of them. */
   private List<ServerState> suspectsAmong(List<ServerState> servers) {
-    long usual = StragglerRule.median(servers.stream().mapToLong(this::delayOf));
-    return servers.stream()
-        .filter(it -> delayOf(it) >= LEAST_SUSPICIOUS_NANOS + TIMES_THE_MEDIAN * usual)
-        .filter(this::isDue)
-        .sorted(comparingLong(this::delayOf).reversed())
-        .toList();
+    return Laggards.byHeartbeats(servers, detector).stream().filter(this::isDue).toList();
   }
 
   /** Says whether it has begun. A server that has no peers to be held against needs no test. */
@@ -385,9 +378,5 @@ final class SlowServers {
 
   private boolean isDue(ServerState server) {
     return term.nanos() - historyOf(server).nextNanos >= 0;
-  }
-
-  private long delayOf(ServerState server) {
-    return detector.usualDelayOf(server.incarnation());
   }
 }

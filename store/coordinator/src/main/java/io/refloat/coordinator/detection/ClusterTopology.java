@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -29,6 +30,8 @@ public final class ClusterTopology {
   private volatile List<WatchedNode> servers = List.of();
   private volatile List<NodePlace> serverPlaces = List.of();
   private volatile Set<IncarnationId> shunned = Set.of();
+  private volatile Set<IncarnationId> laggards = Set.of();
+  private volatile long settledGeneration;
   private volatile Supplier<List<WatchedNode>> coordinators = List::of;
 
   /** It is given the coordinators that this process has {@code heard} from. */
@@ -56,11 +59,44 @@ public final class ClusterTopology {
     List<WatchedNode> listed = decode(fromActive.getCoordinatorsList());
     coordinators = () -> listed;
     setServers(fromActive.getServersList());
-    shunned =
-        fromActive.getServersList().stream()
+    shunned = serversThat(NodePlace::getShunned);
+    laggards = serversThat(NodePlace::getLags);
+    settledGeneration = fromActive.getSettledGeneration();
+  }
+
+  private Set<IncarnationId> serversThat(Predicate<NodePlace> condition) {
+    return serverPlaces.stream()
+        .filter(condition)
+        .map(it -> new IncarnationId(it.getIncarnation()))
+        .collect(Collectors.toSet());
+  }
+
+  /** Says whether this term knows that the log has lost no record that is still to be mended. */
+  public void setSettled(long generation, boolean isSettled) {
+    settledGeneration = isSettled ? generation : 0;
+  }
+
+  /** Whether that generation's coordinator has last said so. */
+  public boolean isSettled(long generation) {
+    return generation > 0 && settledGeneration == generation;
+  }
+
+  void setLaggards(Set<IncarnationId> servers) {
+    laggards = servers;
+  }
+
+  /** The {@link Laggards} of the active coordinator, or of the last one. */
+  public Set<IncarnationId> laggards() {
+    return laggards;
+  }
+
+  public List<Address> withoutShunned(List<Address> some) {
+    Set<String> barred =
+        serverPlaces.stream()
             .filter(NodePlace::getShunned)
-            .map(it -> new IncarnationId(it.getIncarnation()))
+            .map(NodePlace::getAddress)
             .collect(Collectors.toSet());
+    return some.stream().filter(it -> !barred.contains(it.toString())).toList();
   }
 
   void setShunned(Set<IncarnationId> servers) {
@@ -79,10 +115,14 @@ public final class ClusterTopology {
 
   public LocateReply describeIn(LocateReply.Builder toStandby) {
     for (NodePlace server : serverPlaces) {
-      boolean isShunned = shunned.contains(new IncarnationId(server.getIncarnation()));
-      toStandby.addServers(isShunned ? server.toBuilder().setShunned(true).build() : server);
+      var id = new IncarnationId(server.getIncarnation());
+      toStandby.addServers(
+          server.toBuilder().setShunned(shunned.contains(id)).setLags(laggards.contains(id)));
     }
-    return toStandby.addAllCoordinators(encode(coordinators())).build();
+    return toStandby
+        .setSettledGeneration(settledGeneration)
+        .addAllCoordinators(encode(coordinators()))
+        .build();
   }
 
   public List<WatchedNode> coordinators() {

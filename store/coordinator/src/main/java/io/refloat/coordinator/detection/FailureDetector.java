@@ -38,6 +38,7 @@ public final class FailureDetector {
   private final Map<IncarnationId, ServerHealth> servers = new TreeMap<>();
   private final Map<ShardId, IncarnationId> closers = new HashMap<>();
   private Set<IncarnationId> suspected = Set.of();
+  private Set<IncarnationId> laggards = Set.of();
   private long lastTickNanos;
   private long clock;
 
@@ -153,6 +154,15 @@ public final class FailureDetector {
 
   public boolean isSlow(IncarnationId server) {
     return slow.containsKey(server);
+  }
+
+  void setLaggards(Set<IncarnationId> all) {
+    laggards = all;
+  }
+
+  /** Whether a recovery should do without it if it can. See {@link Laggards}. */
+  public boolean mayBeSlow(IncarnationId server) {
+    return isSlow(server) || laggards.contains(server);
   }
 
   Set<IncarnationId> slowServers() {

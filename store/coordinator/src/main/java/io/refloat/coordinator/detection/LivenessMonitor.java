@@ -30,17 +30,21 @@ public final class LivenessMonitor {
   private final ClusterTopology topology;
   private final SilenceReporter reporter;
   private final Consumer<Set<String>> prepareForLoss;
+  private final Consumer<IncarnationId> fenceAtOnce;
   private Runnable unsubscribe = () -> {};
   private SilentNodes actedOn = SilentNodes.NONE;
   private final Queue<LivenessProbe> unbegun = new ArrayDeque<>();
   private int begunThisTick;
   private long probedNanos;
+  private long laggardsDueNanos;
   private long catalogAnsweredNanos;
   private boolean probing;
   private boolean askingCatalog;
 
   /**
-   * {@code prepareForLoss} is given the addresses of servers whose recovery is likely to follow.
+   * @param prepareForLoss is given the addresses of servers whose recovery is likely to follow
+   * @param fenceAtOnce is given those of a verdict that other nodes have seconded, and which
+   *     therefore holds before its record is durable
    */
   public LivenessMonitor(
       Term term,
@@ -48,7 +52,9 @@ public final class LivenessMonitor {
       Evictions evictions,
       ClusterTopology topology,
       WaveSender waves,
-      Consumer<Set<String>> prepareForLoss) {
+      Consumer<Set<String>> prepareForLoss,
+      Consumer<IncarnationId> fenceAtOnce) {
+    this.fenceAtOnce = fenceAtOnce;
     this.prepareForLoss = prepareForLoss;
     this.topology = topology;
     this.reporter = new SilenceReporter(term, topology, waves);
@@ -60,6 +66,8 @@ public final class LivenessMonitor {
 
   /** What this process found as a standby holds at once, so no count starts again. */
   public void begin(Transaction<ClusterState, ClusterChange, Effect> transaction) {
+    detector.setLaggards(topology.laggards());
+    laggardsDueNanos = term.nanos() + term.timeouts().late().toNanos();
     unsubscribe =
         term.silence()
             .subscribe(
@@ -93,6 +101,7 @@ public final class LivenessMonitor {
             "with every node of its machine or rack");
     for (IncarnationId server : serversAt(Sets.difference(silent.lost(), actedOn.lost()), living)) {
       evictions.evict(transaction, server, why);
+      fenceAtOnce.accept(server);
     }
     actedOn = silent;
   }
@@ -157,6 +166,7 @@ public final class LivenessMonitor {
     beginProbes();
     begunThisTick = 0;
     topology.setShunned(detector.slowServers());
+    findLaggardsIfDue(transaction.state());
     FailureDetector.Verdict verdict =
         detector.tick(term.nanos(), probeOwnLog(transaction), probeOwnCatalog());
     verdict
@@ -172,6 +182,19 @@ public final class LivenessMonitor {
             });
     if (verdict.cutOff()) {
       term.engine().resign("it cannot hear, or cannot call, most of the servers");
+    }
+  }
+
+  /** Not amid a loss, when a command should name the splitters that have been reading ahead. */
+  private void findLaggardsIfDue(ClusterState state) {
+    if (term.nanos() - laggardsDueNanos >= 0 && term.silence().current().suspected().isEmpty()) {
+      laggardsDueNanos = term.nanos() + term.timeouts().heartbeat().toNanos();
+      List<ServerState> live =
+          state.servers().latest().stream()
+              .filter(it -> it.stage() == ServerState.Stage.LIVE)
+              .toList();
+      topology.setLaggards(Laggards.among(live, detector));
+      detector.setLaggards(topology.laggards());
     }
   }
 

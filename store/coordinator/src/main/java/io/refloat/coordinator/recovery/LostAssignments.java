@@ -43,6 +43,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Makes up for opens and closes that servers have obeyed, and whose records the procedure log has
@@ -54,6 +56,8 @@ import java.util.stream.Stream;
  * first. Shards are matched by range, since ids are given out anew, perhaps in another order.
  */
 public final class LostAssignments {
+  private static final Logger log = LoggerFactory.getLogger(LostAssignments.class);
+
   private final Term term;
   private final WaveSender waves;
   private final Consumer<IncarnationId> onAnswer;
@@ -103,8 +107,13 @@ public final class LostAssignments {
     this.term = term;
   }
 
-  /** Asks the servers, since their next heartbeats may be a quarter of a second away. */
-  public void begin(Transaction<ClusterState, ClusterChange, Effect> transaction) {
+  /**
+   * Asks the servers, since their next heartbeats may be a quarter of a second away.
+   *
+   * @param isLogWhole if so, nothing waits for the slowest of their answers
+   */
+  public void begin(
+      Transaction<ClusterState, ClusterChange, Effect> transaction, boolean isLogWhole) {
     ClusterState state = transaction.state();
     beganNanos = term.nanos();
     lastInheritedTable = state.counters().table();
@@ -123,6 +132,9 @@ public final class LostAssignments {
       }
     }
     term.environment().start("roll-call", () -> waves.send(questions));
+    if (isLogWhole) {
+      rollCall.complete(true);
+    }
     endRollCallIfDue(state);
   }
 
@@ -150,6 +162,11 @@ public final class LostAssignments {
     return !rollCall.isDone() || isMending || strays.areBeingFenced();
   }
 
+  /** Whether every server has been heard in full, and nothing is left to mend. */
+  public boolean isSettled(ClusterState state) {
+    return !holdsBack() && !mayAdopt(state) && lostCloses.isEmpty() && lostDrops.isEmpty();
+  }
+
   /** Whether an open that is lost may still be adopted. */
   public boolean mayAdopt(ClusterState state) {
     return isMending || owing.stream().anyMatch(state.servers()::isLiving);
@@ -174,6 +191,12 @@ public final class LostAssignments {
       long highestEpoch) {
     noteIfLost(transaction, highestEpoch);
     if (unheard.remove(server)) {
+      if (unheard.stream().noneMatch(transaction.state().servers()::isLiving)) {
+        log.info(
+            "The roll call took {} ms, and the last to answer was {}",
+            term.environment().since(beganNanos).toMillis(),
+            transaction.state().servers().find(server).map(ServerState::name).orElse(""));
+      }
       endRollCallIfDue(transaction.state());
     }
   }

@@ -12,9 +12,11 @@ import io.refloat.procedure.log.ProcedureStore;
 import io.refloat.storage.LogWriter;
 import io.refloat.storage.SharedStorage;
 import io.refloat.storage.StoragePath;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -113,6 +115,20 @@ public final class Runner<S, C, E> implements AutoCloseable {
   /** Says whether {@link #takeOverFrom} may be about to follow. */
   public void expectTakeover(boolean expected) {
     standby.setInDoubt(expected);
+  }
+
+  /**
+   * Has the thread that follows the log show {@code reader} the state, between two reads. That
+   * thread is the core's once this process is active. A reader that still waits then is dropped,
+   * and so is one when the next comes. It must neither block nor change the state.
+   */
+  public void readAsStandby(Consumer<S> reader) {
+    standby.show(reader);
+  }
+
+  /** How long ago this process last found more in the log as a standby. For the core's thread. */
+  public Duration sinceLogWentOn() {
+    return standby.sinceProgress();
   }
 
   /** Where a generation's entries are: its log, and the twin that it may have. */

@@ -8,6 +8,9 @@ import io.refloat.storage.StorageException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,6 +47,7 @@ final class Standby<S, C, E> {
   /** The generation whose process we have been told is dead. */
   private final AtomicLong knownDead = new AtomicLong(NOBODY);
 
+  private final AtomicReference<@Nullable Consumer<S>> reader = new AtomicReference<>();
   private volatile ProcedureLogPosition position = ProcedureLogPosition.START;
   private volatile long latest = NOBODY;
   private volatile boolean deadBeforeKnown;
@@ -99,12 +103,23 @@ final class Standby<S, C, E> {
     isInDoubt = inDoubt;
   }
 
+  /** See {@link Runner#readAsStandby}. */
+  void show(Consumer<S> next) {
+    reader.set(next);
+  }
+
+  Duration sinceProgress() {
+    return environment.since(progressAt);
+  }
+
   /** Returns once this process has taken over. */
   Claim<S, C, E> awaitClaim() throws InterruptedException {
     try (LogReplayer<S, C, E> replica = load()) {
       while (!Thread.interrupted()) {
         try {
-          Optional<Claim<S, C, E>> claim = follow(replica) ? takeOver(replica) : Optional.empty();
+          boolean isDue = follow(replica);
+          showState(replica);
+          Optional<Claim<S, C, E>> claim = isDue ? takeOver(replica) : Optional.empty();
           if (claim.isPresent()) {
             return claim.get();
           }
@@ -115,6 +130,17 @@ final class Standby<S, C, E> {
       }
     }
     throw new InterruptedException();
+  }
+
+  private void showState(LogReplayer<S, C, E> replica) {
+    Consumer<S> next = reader.getAndSet(null);
+    try {
+      if (next != null) {
+        next.accept(replica.ledger().state());
+      }
+    } catch (RuntimeException e) {
+      log.error("A bug in a standby's reader of the state", e);
+    }
   }
 
   private LogReplayer<S, C, E> load() throws InterruptedException {

@@ -40,8 +40,11 @@ final class Takeover<S, C, E> {
   /** For how long, at least, a generation's log has been there. */
   private final LongFunction<Duration> ageOfLog;
 
+  private final long beganNanos;
+
   Takeover(Context<S, C, E> context, LongFunction<Duration> ageOfLog) {
     this.ageOfLog = ageOfLog;
+    this.beganNanos = context.environment().nanos();
     this.context = context;
     this.archive = context.archive();
     this.pause = context.settings().heartbeat();
@@ -70,6 +73,7 @@ final class Takeover<S, C, E> {
 
   private Optional<Claim<S, C, E>> claim(
       long generation, LogWriter writer, LogReplayer<S, C, E> replica) throws InterruptedException {
+    long createdMillis = millisSoFar();
     // An empty ledger may only be waiting for logs that cannot be read until they are fenced.
     Optional<CompletableFuture<LogWriter>> twin =
         replica.position().index() > 0 ? beginTwin(generation, replica) : Optional.empty();
@@ -79,6 +83,11 @@ final class Takeover<S, C, E> {
         twin = twin.or(() -> beginTwin(generation, replica));
         LogWriter all = twin.isPresent() ? new TwinWriter(writer, await(twin.get())) : writer;
         claim = Optional.of(new Claim<>(generation, all, replica.inherit()));
+        log.info(
+            "Claimed generation {} in {} ms, of which {} went to making its log",
+            generation,
+            millisSoFar(),
+            createdMillis);
       }
       return claim;
     } finally {
@@ -87,6 +96,10 @@ final class Takeover<S, C, E> {
         twin.ifPresent(it -> it.thenAccept(LogWriter::close));
       }
     }
+  }
+
+  private long millisSoFar() {
+    return context.environment().since(beganNanos).toMillis();
   }
 
   /** On a thread of its own, so that a takeover takes no longer for it. */

@@ -164,6 +164,25 @@ class SlowServersTest {
   }
 
   @Test
+  void norIsOneThatHasOnlyJustBegunToLag() {
+    PlainCluster.run(
+        withoutBalancing(),
+        cluster -> {
+          growTo(cluster, 6);
+          begin(cluster);
+          long before = shardsOn(cluster);
+          stutterFor(cluster, VICTIM, 90, 10, ofMillis(1_500));
+
+          cluster.kill("server-4");
+          cluster.sleep(ofSeconds(1));
+
+          assertThat(cluster.status().getOfflineShards()).isZero();
+          assertThat(slowServers(cluster)).isZero();
+          assertThat(shardsOn(cluster)).isEqualTo(before);
+        });
+  }
+
+  @Test
   void aNewTableDoesNotWaitForASlowServerToTakeItsShare() {
     PlainCluster.run(
         cluster -> {
