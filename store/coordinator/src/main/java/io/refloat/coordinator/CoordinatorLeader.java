@@ -43,6 +43,7 @@ import io.refloat.coordinator.snapshots.SnapshotStorer;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.IncarnationId;
+import io.refloat.coordinator.state.ServerState;
 import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.tenants.RulesPublisher;
 import io.refloat.coordinator.tenants.Tenancy;
@@ -205,7 +206,14 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
     react(transaction, List.of());
     vigil.begin(transaction);
     // What this process found and sealed as a standby.
-    planHeirsOf(term.silence().current().lost());
+    Set<String> gone = term.silence().current().lost();
+    planHeirsOf(gone);
+    maps.feedTablesOn(
+        state.servers().latest().stream()
+            .filter(it -> gone.contains(it.address().toString()))
+            .map(ServerState::incarnation)
+            .toList(),
+        transaction);
     fences.recentlySealed().forEach(assignments.reassigner()::readAhead);
     tick(transaction);
     new GarbageCollector(term, lost::awaitedFiles).collect(transaction);

@@ -4,6 +4,7 @@ import static io.refloat.coordinator.SimulatedCluster.shardsIn;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.refloat.environment.SilentNodes;
 import io.refloat.protocol.MapUpdate;
 import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.admin.LocateReply;
@@ -15,6 +16,7 @@ import io.refloat.protocol.admin.WatchMapRequest;
 import io.refloat.simulation.Links.Weather;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
@@ -112,6 +114,37 @@ class MapTest {
                   assertThat(it.hints)
                       .hasSizeGreaterThanOrEqualTo(moved.size() / 2)
                       .isSubsetOf(moved));
+        });
+  }
+
+  @Test
+  void followersOfACoordinatorThatIsLostWithAServerGetHintsToo() {
+    SimulatedCluster.run(
+        1,
+        2,
+        4,
+        cluster -> {
+          List<SimulatedFollower> followers = follow(cluster, "t", 3, /* columns= */ true);
+          awaitAgreement(cluster, "t", followers);
+          cluster.sleep(Duration.ofSeconds(12));
+          cluster.world.logEntryBytes = 100;
+          SimulatedCluster.Member active = cluster.active();
+          var server = cluster.status().getServers(0);
+
+          cluster.silence(active.node());
+          cluster.silence(cluster.servers.getFirst().node);
+          var lost = Set.of(active.coordinator().address().toString(), server.getAddress());
+          cluster.coordinators.stream()
+              .filter(it -> !it.equals(active))
+              .forEach(
+                  it ->
+                      it.coordinator()
+                          .silence()
+                          .publish(new SilentNodes(lost, lost, Set.of(), Set.of())));
+          cluster.awaitRecovered(1);
+
+          followers.forEach(it -> assertThat(it.hints).hasSize(server.getShards()));
+          awaitAgreement(cluster, "t", followers);
         });
   }
 

@@ -10,8 +10,10 @@ import io.refloat.coordinator.shardmap.ShardMapPublisher;
 import io.refloat.coordinator.shardmap.WatchSessions;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.IncarnationId;
 import io.refloat.environment.Environment;
 import io.refloat.procedure.Engine;
+import io.refloat.procedure.Transaction;
 import io.refloat.protocol.admin.LogEnds;
 import io.refloat.protocol.admin.WatchMapReply;
 import io.refloat.protocol.admin.WatchMapRequest;
@@ -56,6 +58,12 @@ public final class MapService {
             },
             environment,
             Ints.saturatedCast(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_WATCH));
+  }
+
+  /** See {@link ShardMapPublisher#feedTablesOn}. */
+  public void feedTablesOn(
+      List<IncarnationId> lost, Transaction<ClusterState, ClusterChange, Effect> transaction) {
+    publisher.feedTablesOn(lost, transaction);
   }
 
   /** See {@link ShardMapPublisher#reassigned}. Never blocks. */

@@ -8,10 +8,13 @@ import io.refloat.coordinator.assignment.Reassignment;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.IncarnationId;
 import io.refloat.coordinator.state.ShardState;
 import io.refloat.coordinator.state.TableId;
+import io.refloat.coordinator.state.TableState;
 import io.refloat.environment.Environment;
 import io.refloat.procedure.Engine;
+import io.refloat.procedure.Transaction;
 import io.refloat.protocol.Callers;
 import io.refloat.protocol.admin.ShardLocation.State;
 import io.refloat.protocol.admin.WatchMapReply;
@@ -35,6 +38,9 @@ import java.util.concurrent.Executor;
  * coordinator, shares a read of the state, and joins the feed with its next call. For any thread.
  */
 public final class ShardMapPublisher {
+  /** Each is one shard's change. That is a second of a busy balancer's, by which followers lag. */
+  private static final int VERSIONS_KEPT_FOR_FOLLOWERS = 256;
+
   private final Engine<ClusterState, ClusterChange, Effect> engine;
   private final Environment environment;
   private final DeltaPageCache cache;
@@ -43,6 +49,9 @@ public final class ShardMapPublisher {
   private final MapDownloads downloads;
   private final Queue<Reassignment> unhinted = new ConcurrentLinkedQueue<>();
   private final Executor hinting;
+
+  /** Completes once the feeds that the term begins with are there. */
+  private volatile CompletableFuture<Boolean> firstFeeds = completedFuture(true);
 
   /** Used only by that executor. */
   private long hints;
@@ -59,6 +68,41 @@ public final class ShardMapPublisher {
     pace = new PublishInterval(environment);
     downloads = new MapDownloads(environment);
     hinting = MoreExecutors.newSequentialExecutor(work -> environment.start("hint-heirs", work));
+  }
+
+  /**
+   * For a term that begins with the recovery of those servers, before their deaths are recorded.
+   * Their tables' followers then get hints. A read of the state would wait until the recovery had
+   * been applied, and name every orphan by its key.
+   */
+  public void feedTablesOn(
+      List<IncarnationId> lost, Transaction<ClusterState, ClusterChange, Effect> transaction) {
+    ClusterState state = transaction.state();
+    List<ChangedShards> latest =
+        state.tables().stream()
+            .filter(table -> table.stage() == TableState.Stage.SERVING)
+            .filter(table -> lost.stream().anyMatch(it -> table.shardsOn(it) > 0))
+            .map(
+                table ->
+                    ChangedShards.since(
+                        Math.max(table.mapVersion() - VERSIONS_KEPT_FOR_FOLLOWERS, 1),
+                        state,
+                        table))
+            .toList();
+    if (latest.isEmpty()) {
+      return;
+    }
+    var ready = new CompletableFuture<Boolean>();
+    firstFeeds = ready;
+    // What the predecessor left unfinished counts only once this term's first entry does.
+    transaction.send(
+        new Effect.Start(
+            () ->
+                hinting.execute(
+                    () -> {
+                      latest.forEach(it -> feedFrom(it.pack(0)));
+                      environment.start("feed-map", () -> ready.complete(true));
+                    })));
   }
 
   /** Tells followers of heirs without waiting for the state. */
@@ -115,6 +159,13 @@ public final class ShardMapPublisher {
 
   /** Answers when there is news, or with none once {@code until} is complete. */
   public CompletableFuture<WatchMapReply> watch(
+      WatchMapRequest request, CompletableFuture<?> until) {
+    return firstFeeds.isDone()
+        ? watchNow(request, until)
+        : CompletableFuture.anyOf(firstFeeds, until).thenCompose(_ -> watchNow(request, until));
+  }
+
+  private CompletableFuture<WatchMapReply> watchNow(
       WatchMapRequest request, CompletableFuture<?> until) {
     Optional<WatchMapReply> nextPage =
         cache.resume(request.getTable(), request.getFrom(), request.getAcceptsColumns());
