@@ -148,6 +148,7 @@ final class DomainDetector {
       rack.members.forEach(ProbedNode::endRound);
       chooseTargets(rack, targets);
     }
+    pairSilentRacks();
     if (round % (2 * ROUNDS_FOR_ALL) == 0) {
       chooseAbsent(targets);
     }
@@ -196,6 +197,12 @@ final class DomainDetector {
                     .filter(it -> it.node.isFileNode() && it.answeredWithin(0))
                     .limit(1))
         .map(it -> it.node);
+  }
+
+  private void pairSilentRacks() {
+    List<DomainSilence> silent =
+        racks.values().stream().flatMap(it -> Stream.ofNullable(it.silence)).toList();
+    silent.forEach(one -> silent.forEach(one::accompany));
   }
 
   /** Racks come back one by one from a trouble that most had, so the last get as long again. */

@@ -37,6 +37,9 @@ final class DomainSilence {
 
   Stage stage;
 
+  /** Of a rack with too few nodes to tell its loss from a pause, until it has been judged. */
+  private boolean needsCompany;
+
   /** Those in which most racks answered. */
   int rounds;
 
@@ -59,6 +62,18 @@ final class DomainSilence {
                 && domain.machines.stream()
                     .anyMatch(it -> it.silence != null && it.silence.isSuspected()));
     stage = isSudden ? Stage.BRIEF : Stage.DISMISSED;
+    needsCompany = !isSudden && domain.isRack() && !domain.any(it -> it.node.isFileNode());
+  }
+
+  /**
+   * A coordinator may have a rack to itself. If that falls silent together with another, then both
+   * have one cause, and a recovery is waiting for the takeover.
+   */
+  void accompany(DomainSilence other) {
+    if (needsCompany && other.isSudden && Math.abs(beganAt - other.beganAt) <= TOGETHER) {
+      needsCompany = false;
+      stage = Stage.BRIEF;
+    }
   }
 
   /** A node that was away already says nothing: one pause of the last would pass for a loss. */

@@ -15,6 +15,7 @@ import io.refloat.simulation.Links;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,6 +31,7 @@ class DomainWatchTest {
   private final Map<WatchedNode, SimulatedNode> nodes = new LinkedHashMap<>();
   private final Map<String, String> racksByHost =
       new TreeMap<>(Map.of("a", "a", "b", "b", "c", "c", "d", "d"));
+  private final List<WatchedNode> loners = new ArrayList<>();
   private final SilenceFeed feed = new SilenceFeed();
   private final Set<String> everLost = new HashSet<>();
   private final Set<String> droppingDatagrams = new HashSet<>();
@@ -90,6 +92,21 @@ class DomainWatchTest {
           each(in("d"), SimulatedNode::pause);
           sleep(simulation, 2_000);
           assertThat(everLost).isEmpty();
+        });
+  }
+
+  @Test
+  void aLoneProcessInARackOfItsOwnIsLostOnlyTogetherWithAnotherRack() {
+    loners.add(new WatchedNode(new Address("e", 1), "e", false));
+    run(
+        simulation -> {
+          stall(simulation, "e", 1_000);
+          assertThat(everLost).isEmpty();
+          sleep(simulation, 20_000);
+
+          each(in("d").or(in("e")), SimulatedNode::pause);
+          sleep(simulation, 205);
+          assertThat(feed.current().lostRacks()).containsExactlyInAnyOrder("d", "e");
         });
   }
 
@@ -235,6 +252,7 @@ class DomainWatchTest {
                 start(simulation, new WatchedNode(new Address(host, 1), rack, false));
                 start(simulation, new WatchedNode(new Address(host, 2), rack, true));
               });
+          loners.forEach(it -> start(simulation, it));
           var own = new Address("a", 3);
           SimulatedNode node = start(simulation, new WatchedNode(own, "a", false));
 
