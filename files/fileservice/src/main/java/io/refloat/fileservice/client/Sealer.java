@@ -15,12 +15,15 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Seals open segments behind their writer's back: destroys the tokens, chooses a length, gets those
  * bytes onto two nodes, and records it. Rivals may choose differently; the catalog keeps the first.
  */
 final class Sealer {
+  private static final Logger logger = LoggerFactory.getLogger(Sealer.class);
 
   private final NodeDirectory nodes;
   private final NamespaceClient names;
@@ -192,11 +195,17 @@ final class Sealer {
                 it -> it.standing() != Standing.MISSING && !choice.holders().contains(it.node()))
             .map(Testimony::node)
             .toList();
-    List<FileNodeInfo> holders =
-        choice.needsCopying(maker::isDurable)
-            ? maker.spreadForSeal(
-                id, choice.frames().length(), choice.holders(), shorter, hasFallback)
-            : choice.holders();
+    List<FileNodeInfo> holders = choice.holders();
+    if (choice.needsCopying(maker::isDurable)) {
+      long start = nodes.environment().nanos();
+      holders = maker.spreadForSeal(id, choice.frames().length(), holders, shorter, hasFallback);
+      logger.info(
+          "Took {} ms to get the end of segment {} onto {}, since its copies had {} bytes",
+          nodes.environment().since(start).toMillis(),
+          id,
+          holders.stream().map(FileNodeInfo::name).toList(),
+          heard.stream().map(it -> it.node().name() + "=" + it.frames().length()).toList());
+    }
     return withUnheard(OpenSegment.sealed(id, choice.frames(), holders), segment, heard).build();
   }
 
