@@ -74,6 +74,7 @@ final class AotTrainingRun {
         new RehearsalSandbox()
             .play(Rehearsal.Script.OF_A_COORDINATOR)
             .thenCompose(_ -> new RehearsalSandbox().playRackLosses());
+    SealTraining.play(cluster.layout().catalog());
     RecoveryTraining.play(cluster.layout(), Path.of(arguments[0], "doomed"));
     RestartTraining.play(cluster.layout(), Path.of(arguments[0], "restarted"));
     shakeHands(TlsCredentials.read(Path.of(arguments[0], "certs", AccessRole.NODE.label())));

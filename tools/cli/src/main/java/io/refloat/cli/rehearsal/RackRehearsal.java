@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Has a coordinator recover a rack of servers without cells, and then its standby take over and
@@ -63,9 +64,9 @@ final class RackRehearsal {
       requests.create(shards);
       servers.forEach(it -> it.flush(FILES_EACH));
       follow(WatchMapRequest.newBuilder().setTable(TABLE).setAcceptsColumns(true));
-      lose("rack-0", first);
+      lose("rack-0", List.of(), first);
       awaitRecoveries(client, SERVERS / RACKS);
-      lose("rack-1", second);
+      lose("rack-1", List.of(first.address()), second);
       first.close();
       return awaitRecoveries(client, 2 * SERVERS / RACKS);
     } finally {
@@ -76,10 +77,14 @@ final class RackRehearsal {
   }
 
   /** Gives one coordinator the suspicion, and then the verdict. */
-  private void lose(String rack, Coordinator observer) throws InterruptedException {
+  private void lose(String rack, List<Address> others, Coordinator observer)
+      throws InterruptedException {
     List<ToyServer> lost = servers.stream().filter(it -> it.rack.equals(rack)).toList();
     lost.forEach(ToyServer::fallSilent);
-    Set<String> nodes = lost.stream().map(it -> it.address.toString()).collect(Collectors.toSet());
+    Set<String> nodes =
+        Stream.concat(lost.stream().map(it -> it.address), others.stream())
+            .map(Address::toString)
+            .collect(Collectors.toSet());
     observer.silence().publish(new SilentNodes(nodes, Set.of(), Set.of(rack), Set.of()));
     environment.sleep(Timeouts.DEFAULT.heartbeat());
     observer.silence().publish(new SilentNodes(nodes, nodes, Set.of(rack), Set.of(rack)));
