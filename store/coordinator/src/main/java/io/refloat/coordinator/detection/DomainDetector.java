@@ -261,7 +261,8 @@ final class DomainDetector {
   private void advance(DomainSilence silence) {
     silence.rounds++;
     double ofMachines = isSilenceScattered ? ROUNDS_TO_GIVE_UP : machineNoise;
-    double noise = silence.domain.isRack() ? rackNoise : ofMachines;
+    double lately = silence.domain.isRack() ? rackNoise : ofMachines;
+    double noise = beganAmidARecovery(silence) ? ROUNDS_TO_GIVE_UP : lately;
     double stretch = Math.max(1, TIMES_THE_NOISE * noise / ROUNDS_TO_GIVE_UP);
     int usual = Math.max((int) (ROUNDS_TO_GIVE_UP * stretch), ownLimitOf(silence.domain));
     // A recovery needs no longer a head start for a longer limit, and machines stall in crowds.
@@ -286,8 +287,16 @@ final class DomainDetector {
         && silence.rounds >= usual + stallOf(silence.domain)) {
       silence.stage = Stage.LOST;
       silence.hadVerdict = true;
+      silence.lostAt = round;
       findings.lost(silence);
     }
+  }
+
+  /** A rack's heirs fill their machines, which then stall. A second recovery would add to that. */
+  private boolean beganAmidARecovery(DomainSilence silence) {
+    return suspicions.stream()
+        .anyMatch(
+            it -> it.domain.isRack() && it.stage == Stage.LOST && it.lostAt < silence.beganAt);
   }
 
   private void end(DomainSilence silence) {

@@ -50,6 +50,9 @@ final class DomainSilence {
 
   boolean hadVerdict;
 
+  /** The round of that verdict. */
+  long lostAt;
+
   DomainSilence(FailureDomain domain, long round) {
     this.domain = domain;
     beganAt = round;

@@ -101,6 +101,25 @@ class LargeDomainWatchTest {
   }
 
   @Test
+  void aMachineThatStallsAmidARacksRecoveryIsNotSuspectedAndOneThatIsLostIsFound() {
+    run(
+        simulation -> {
+          pause(machinesIn(7));
+          sleep(simulation, 400);
+          SimulatedNode heir = machinesIn(3).getFirst();
+          heir.pause();
+          sleep(simulation, 380);
+          heir.resume();
+          sleep(simulation, 100);
+          assertThat(everSuspected).hasSize(10 * NODES_ON_A_MACHINE);
+
+          pause(machinesIn(4));
+          sleep(simulation, 540);
+          assertThat(feed.current().lostRacks()).containsExactlyInAnyOrder(rackOf(4), rackOf(7));
+        });
+  }
+
+  @Test
   void theRacksOfAZoneAreSuspectedAsSoonAsOneWouldBe() {
     run(
         simulation -> {
