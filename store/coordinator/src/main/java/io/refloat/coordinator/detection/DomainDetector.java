@@ -9,7 +9,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -23,7 +22,6 @@ import java.util.stream.Stream;
  * most racks answered in it, so trouble of the observer's own, or of everything, blames nobody.
  */
 final class DomainDetector {
-  private static final int ROUNDS_TO_SUSPECT = 2;
   static final int ROUNDS_TO_GIVE_UP = 5;
 
   /** While all is well, each node is probed once in so many rounds, and each rack in every one. */
@@ -36,25 +34,13 @@ final class DomainDetector {
   private static final int ABSENT_AT_ONCE = 20;
 
   /** A silence that lasts longer than a server's may is an outage, and no false alarm. */
-  private static final int LONGEST_STALL = Timeouts.PROBES_PER_SILENCE;
+  static final int LONGEST_STALL = Timeouts.PROBES_PER_SILENCE;
 
   /** By now every slower detector has noticed, and the hint is withdrawn. */
   private static final int ROUNDS_TO_DISMISS = 2 * LONGEST_STALL;
 
-  /** Ten minutes, as shipped. */
-  private static final int STALL_REMEMBERED = 300 * LONGEST_STALL;
-
-  /** Limits are at least this many times the silences that have lately proved harmless. */
-  private static final int TIMES_THE_NOISE = 3;
-
-  /** For each round, so that a harmless silence counts half after ten seconds. */
-  private static final double NOISE_KEPT = Math.pow(0.5, 1.0 / (5 * LONGEST_STALL));
-
   /** Machines of so many racks do not fail together, but a slow observer misses them together. */
   private static final int RACKS_BEYOND_CHANCE = 3;
-
-  /** A minute, as shipped. */
-  private static final int SUSPICION_REMEMBERED = 30 * LONGEST_STALL;
 
   /** What the detector finds. Called as it does, and must not call back. */
   interface Findings {
@@ -70,6 +56,7 @@ final class DomainDetector {
   }
 
   private final Findings findings;
+  private final SilenceLimits limits = new SilenceLimits();
   private final Map<String, FailureDomain> racks = new TreeMap<>();
   private final Map<String, FailureDomain> machines = new TreeMap<>();
   private final List<DomainSilence> suspicions = new ArrayList<>();
@@ -83,11 +70,6 @@ final class DomainDetector {
   private long trustedFrom;
 
   private boolean isSilenceScattered;
-
-  /** Among hundreds of machines one has always just stalled, which says nothing about racks. */
-  private double rackNoise;
-
-  private double machineNoise;
 
   DomainDetector(Findings findings) {
     this.findings = findings;
@@ -126,8 +108,7 @@ final class DomainDetector {
   /** Judges the round that has ended, and says whom to probe in the next. */
   List<ProbedNode> nextRound() {
     round++;
-    rackNoise *= NOISE_KEPT;
-    machineNoise *= NOISE_KEPT;
+    limits.nextRound();
     boolean counts = hearsMostRacks() && round >= blameFrom;
     boolean isSilenceEverywhere = surveyMachines();
     if (isSilenceEverywhere || blindRounds > 0) {
@@ -138,8 +119,7 @@ final class DomainDetector {
       judge(rack, counts);
       for (FailureDomain machine : rack.machines) {
         if (rack.silence == null) {
-          machine.longestStall = Math.max(stallOf(machine), stallOf(rack));
-          machine.stalledAt = Math.max(machine.stalledAt, rack.stalledAt);
+          limits.shareStalls(rack, machine);
           judge(machine, counts && !isSilenceEverywhere);
         } else if (machine.silence != null && !machine.silence.isSuspected()) {
           machine.silence = null; // it is the rack's
@@ -260,18 +240,11 @@ final class DomainDetector {
 
   private void advance(DomainSilence silence) {
     silence.rounds++;
-    double ofMachines = isSilenceScattered ? ROUNDS_TO_GIVE_UP : machineNoise;
-    double lately = silence.domain.isRack() ? rackNoise : ofMachines;
-    double noise = beganAmidARecovery(silence) ? ROUNDS_TO_GIVE_UP : lately;
-    double stretch = Math.max(1, TIMES_THE_NOISE * noise / ROUNDS_TO_GIVE_UP);
-    int usual = Math.max((int) (ROUNDS_TO_GIVE_UP * stretch), ownLimitOf(silence.domain));
-    // A recovery needs no longer a head start for a longer limit, and machines stall in crowds.
-    int untilSuspected =
-        silence.domain.isRack()
-            ? (int) (ROUNDS_TO_SUSPECT * stretch)
-            : usual - Inquiry.ROUNDS_FOR_ANSWERS;
+    boolean isStallLikely =
+        (isSilenceScattered && !silence.domain.isRack()) || beganAmidARecovery(silence);
+    SilenceLimits.Limit limit = limits.of(silence.domain, isStallLikely);
     Inquiry inquiry = silence.inquiry;
-    if (silence.stage == Stage.BRIEF && silence.rounds >= untilSuspected) {
+    if (silence.stage == Stage.BRIEF && silence.rounds >= limit.toSuspect()) {
       silence.stage = Stage.SUSPECTED;
       silence.isShown = round >= trustedFrom;
       suspicions.add(silence);
@@ -281,10 +254,9 @@ final class DomainDetector {
       findings.suspected(silence);
     }
     silence.isShown |= inquiry.isSeconded();
-    // One that has raised a false alarm must outlast that, however often it flaps.
     if (silence.stage == Stage.SUSPECTED
         && inquiry.allowsVerdictIn(silence.rounds)
-        && silence.rounds >= usual + stallOf(silence.domain)) {
+        && silence.rounds >= limit.toGiveUp()) {
       silence.stage = Stage.LOST;
       silence.hadVerdict = true;
       silence.lostAt = round;
@@ -300,22 +272,8 @@ final class DomainDetector {
   }
 
   private void end(DomainSilence silence) {
-    FailureDomain domain = silence.domain;
-    domain.silence = null;
-    long lasted = round - silence.beganAt;
-    boolean flaps =
-        silence.hadVerdict || (stallOf(domain) > 0 && silence.rounds >= ROUNDS_TO_GIVE_UP);
-    if (silence.isNearlySudden && !flaps) {
-      int noise = Math.min(silence.rounds, ROUNDS_TO_GIVE_UP);
-      machineNoise = Math.max(machineNoise, noise);
-      rackNoise = Math.max(rackNoise, domain.isRack() ? noise : 0);
-      if (silence.rounds >= ROUNDS_TO_SUSPECT) {
-        harmlessSilencesOf(domain).put(round, noise);
-      }
-    } else if (silence.isSudden && lasted <= LONGEST_STALL) {
-      domain.longestStall = Math.max(stallOf(domain), (int) lasted);
-      domain.stalledAt = round;
-    }
+    silence.domain.silence = null;
+    limits.learnFromEndOf(silence);
     findings.ended(silence);
     silence.stage = Stage.DISMISSED;
   }
@@ -327,26 +285,6 @@ final class DomainDetector {
 
   private static boolean isInDoubt(FailureDomain domain) {
     return domain.any(it -> it.isAwaited() && isPresent(it));
-  }
-
-  /**
-   * One brief silence may be chance. A domain that keeps having them is on an unsteady host, or is
-   * short of memory, and will have a longer one. So each but the longest adds to its own limit.
-   */
-  private int ownLimitOf(FailureDomain domain) {
-    var silences =
-        harmlessSilencesOf(domain).values().stream().mapToInt(it -> it).summaryStatistics();
-    long repeated = silences.getCount() == 0 ? 0 : silences.getSum() - silences.getMax();
-    return (int) Math.min(ROUNDS_TO_GIVE_UP + repeated, TIMES_THE_NOISE * ROUNDS_TO_GIVE_UP);
-  }
-
-  private NavigableMap<Long, Integer> harmlessSilencesOf(FailureDomain domain) {
-    domain.harmlessSilences.headMap(round - SUSPICION_REMEMBERED).clear();
-    return domain.harmlessSilences;
-  }
-
-  private int stallOf(FailureDomain domain) {
-    return round - domain.stalledAt < STALL_REMEMBERED ? domain.longestStall : 0;
   }
 
   private boolean isOld(DomainSilence silence) {
