@@ -10,9 +10,9 @@ import io.refloat.environment.Environment;
 import io.refloat.environment.SilentNodes;
 import io.refloat.environment.Timeouts;
 import io.refloat.protocol.Network;
+import java.lang.ref.WeakReference;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,8 +31,14 @@ public final class StandbyPlanner {
   /** Null until there is a suspicion, and once a term has had its plans. */
   private @Nullable Plans plans;
 
+  private SilentNodes silent = SilentNodes.NONE;
+
   /** Revisions mean something only in one copy of the state, which a snapshot may replace. */
-  private record Plans(ClusterState state, long generation, HeirPlanner planner) {}
+  private record Plans(WeakReference<ClusterState> state, long generation, HeirPlanner planner) {
+    boolean areFor(ClusterState now) {
+      return now.equals(state.get());
+    }
+  }
 
   public StandbyPlanner(
       Environment environment,
@@ -50,26 +56,32 @@ public final class StandbyPlanner {
   }
 
   /** {@code generation} is the suspected coordinator's, which servers still listen to. */
-  public void plan(ClusterState state, long generation, SilentNodes silent) {
-    Predicate<ServerState> isLost = it -> silent.suspected().contains(it.address().toString());
-    Predicate<ServerState> survives =
-        it -> it.stage() == ServerState.Stage.LIVE && !isLost.test(it);
+  public void plan(ClusterState state, long generation, SilentNodes now) {
+    silent = now;
     List<ServerState> survivors =
         state.servers().latest().stream()
-            .filter(survives)
+            .filter(this::survives)
             .filter(it -> !state.directives().isDrained(it.name()))
             .toList();
-    HeirPlanner planner = plannerFor(state, generation, it -> survives.test(it) && isQuick(it));
+    HeirPlanner planner = plannerFor(state, generation);
     planner.forgetOldPlans();
     List<IncarnationId> owners =
         state.servers().latest().stream()
-            .filter(isLost)
+            .filter(this::isSuspected)
             .map(ServerState::incarnation)
             .filter(it -> planner.needsPlan(state, it))
             .toList();
     if (!owners.isEmpty()) {
-      planner.plan(state, owners, survivors, this::isQuick, survives);
+      planner.plan(state, owners, survivors, this::isQuick, this::survives);
     }
+  }
+
+  private boolean isSuspected(ServerState server) {
+    return silent.suspected().contains(server.address().toString());
+  }
+
+  private boolean survives(ServerState server) {
+    return server.stage() == ServerState.Stage.LIVE && !isSuspected(server);
   }
 
   private boolean isQuick(ServerState server) {
@@ -77,13 +89,12 @@ public final class StandbyPlanner {
         && !topology.laggards().contains(server.incarnation());
   }
 
-  private HeirPlanner plannerFor(
-      ClusterState state, long generation, Predicate<ServerState> maySplit) {
-    if (plans == null || !plans.state().equals(state) || plans.generation() != generation) {
+  private HeirPlanner plannerFor(ClusterState state, long generation) {
+    if (plans == null || !plans.areFor(state) || plans.generation() != generation) {
       var drafts = DraftSender.ofStandby(environment, network, timeouts, waves, generation);
-      var tails = new WalSplitPlanner(maySplit, shortTailBytes);
+      var tails = new WalSplitPlanner(it -> survives(it) && isQuick(it), shortTailBytes);
       var planner = new HeirPlanner(environment, timeouts, new ReportedLoads(), tails, drafts);
-      plans = new Plans(state, generation, planner);
+      plans = new Plans(new WeakReference<>(state), generation, planner);
     }
     return plans.planner();
   }
@@ -92,6 +103,6 @@ public final class StandbyPlanner {
   Optional<HeirPlanner> take(ClusterState state) {
     Optional<Plans> taken = Optional.ofNullable(plans);
     plans = null;
-    return taken.filter(it -> it.state().equals(state)).map(Plans::planner);
+    return taken.filter(it -> it.areFor(state)).map(Plans::planner);
   }
 }
