@@ -33,3 +33,18 @@ In the next four losses on the same machines the last log was fenced 63, 29, 26 
 The blackouts were no shorter, at 0.86 to 1.94 s, since their slowest heir decided them. At 600 servers the fences still took 0.4 to 0.5 s, which we have not traced.
 
 `PreparedFenceTest.copiesThatLackTheLastFrameAreExtendedAndNoneIsMadeAnew` fails without the change. An independent reader looked for a loss in it, and found none.
+
+## The first fetch
+
+At 60 servers on separate machines, one of a rack's four logs took 165 and 163 ms to prepare in two losses, where the others took 45 to 66. Its heirs were the last to open in the first, and among forty logs there is always such a one.
+We take it that its copies were unequal. The sealer did not say, and now logs each such seal.
+
+We wrote logs of 12 MB to six real file nodes, let the last append reach one copy, and sealed them. That took 34 to 228 ms longer than the seal itself, on five busy cores.
+In a profile about as much went to verifying the short copy's prefix as to the first call to the long copy's node, and a quarter of that to syncs. Each file node also linked about 20 classes, since the start-up cache's training had never fetched anything.
+
+| option | verdict |
+|---|---|
+| Train the cache on such a seal (`SealTraining`) | Chosen. The median of ten seals was 36 and 60 ms without it, and 18 and 32 with it, in turn. A process's first took 72 and 133, against 43 and 130, so that is within the noise |
+| [Let the fence finish on the preparation's seal](takeover-in-a-blackout.md#one-seal) | Chosen. In those two losses the fence's own seal ended 24 and 42 ms after it |
+| Trust a witness's prefix without reading it | Not built. It would save some 15 ms, and a copy that is known to be bad is better replaced |
+| Have the sealer bring the missing frames along | Not built. It spares a new connection between two file nodes, and needs a field in two messages |

@@ -57,3 +57,17 @@ Each left a lost rack to the usual 2 s. [Asking twice](detecting-a-lost-rack.md#
 
 A cut that some observer has not met by the second question, 0.23 s in, still gets the usual limit. Asking for longer would give a rack behind a firewall for datagrams a dozen chances to be evicted.
 None of this has run on separate machines.
+
+## A suspicion amid a recovery
+
+At 60 servers on 15 machines, one of the heirs' machines stalled for about 0.1 s, 0.7 s after a rack's verdict. Its four logs were sealed, and the other heirs were sent drafts of its 1,600 shards while they were still opening the real orphans.
+That is no chance: a recovery fills the heirs' machines. A stall of 0.17 s would have evicted four servers at the worst moment.
+
+A silence that begins while a rack counts as lost, which is for 4 s, now gets the longest limit that noise can give. A rack is then suspected after 0.2 s, a machine after 0.4, and both are lost after 0.5.
+In `LargeDomainWatchTest` a stall of 380 ms seals nothing, where it evicted the machine. **The price** is that a second real loss within those 4 s is found 0.33 s later. Racks that fall silent before the first verdict, as a zone's do, are not affected.
+
+## A coordinator in a rack of its own
+
+One or two processes that fall silent may only be pausing, so such a rack got no quick verdict, and its standby waited 1.5 s. That matters only if servers are lost at the same time, since no request needs a coordinator.
+So a rack without a file node now counts as sudden if it falls silent within two rounds of a rack that does. `DomainWatchTest` finds both after 0.2 s, and leaves the lone process alone through a pause of a second.
+The price is that a lone server's pause which begins within 66 ms of another rack's loss can evict it.

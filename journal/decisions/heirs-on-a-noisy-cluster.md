@@ -16,6 +16,23 @@ Now only servers that are suspected, unheard or out of reach count. Of ten serve
 This is arithmetic, and was not run. Leaving out 4 of 28 gives the others 17% more shards. The least that counts as slow is to keep callers waiting 15% of the time, which stretches the same work by 18%.
 So at that number it is even for the mildest case, and a gain for any worse. At the cap of a quarter the others get 33% more, which pays from 25% of waiting. We keep leaving them out.
 
+### Laggards
+
+Only servers that an examination had found slow were left out. In a run of 60 servers on 15 machines, hosts took 30% of two machines. Three servers of the one were found slow 30 s before the fault, had passed a test since, and inherited.
+They took 367 to 791 ms, where the median heir took 372. The fourth server of the other machine was never found slow, and took 558. A splitter on such a machine holds up all 14 heirs of its log as well.
+
+An examination takes 2 s and is right only for those. Moving 400 shards needs that much proof, but choosing among 560 heirs needs none.
+
+| option | verdict |
+|---|---|
+| Leave out a server whose heartbeats would get it examined, and those on a slow one's machine | Chosen (`Laggards`), for heirs and splitters, up to a quarter with the slow. Standbys are told |
+| Move the part of an heir that is late to answer its draft | Not built. A relay waits only 33 ms once three quarters have answered, which a healthy but busy heir misses too. And the substitute has read nothing ahead |
+| Give each shard two heirs, and command the readier | Not built. Heirs' machines are full as it is |
+| Replace lagging relays too | Not built. Only a rack's first two servers have connections to their neighbours |
+
+The list stands still while anything is suspected, so that a command names the splitters that have been reading ahead.
+In the simulation a server that has stuttered for 1.5 s inherits nothing, where it got its share (`SlowServersTest.norIsOneThatHasOnlyJustBegunToLag`). **The gain in a blackout was not timed by itself.** A machine that is quick at rest and slow under a recovery's load is not foreseen.
+
 ## A server that was evicted for being saturated
 
 It joined again empty, and so was the first choice for the next orphans. Only the balancer waited for its test.
@@ -48,6 +65,8 @@ Moves for balance already waited for a calm round. But a slow server was emptied
 Our first version let a verdict that was not confirmed end a server's mending, which refilled it between its spells. The test of that page caught it.
 
 ## The takeover: nothing was cut
+
+[A later trace](takeover-in-a-blackout.md) found what could be.
 
 A takeover amid a rack's loss took 0.77 s from the verdict, and 0.44 s more until the fences were recorded. We read the chain for needless steps.
 
