@@ -63,6 +63,23 @@ class TakeoverBlackoutTest {
   }
 
   @Test
+  void fencesThatBeganAtTheVerdictDoNotWaitForTheRecordOfTheDeaths() {
+    run(
+        cluster -> {
+          Duration oneWay = Duration.ofMillis(10);
+          cluster.coordinators.forEach(it -> cluster.simulation.links().delay(it.name, oneWay));
+          cluster.sleep(3_000);
+          RackedCluster.pause(cluster.rack(cluster.activeCoordinator().rack));
+          cluster.incrementEveryShard();
+
+          assertThat(cluster.status().getRecoveriesList())
+              .hasSize(2)
+              .allMatch(
+                  it -> it.getFencedMicros() - it.getDetectedMicros() < oneWay.toNanos() / 1_000);
+        });
+  }
+
+  @Test
   void heirsHaveTheirDraftsBeforeAnybodyCanTakeOver() {
     run(
         cluster -> {
