@@ -43,6 +43,7 @@ import io.refloat.coordinator.snapshots.SnapshotStorer;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.IncarnationId;
+import io.refloat.coordinator.state.ServerState;
 import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.tenants.RulesPublisher;
 import io.refloat.coordinator.tenants.Tenancy;
@@ -113,6 +114,9 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
   /** Set before the term begins. See {@link Coordinator#watchSteps}. */
   Supplier<@Nullable StepWatcher> stepWatcher = () -> null;
 
+  /** So is this. */
+  Succession.HeadStart headStart = Succession.HeadStart.NONE;
+
   CoordinatorLeader(
       Term term,
       CoordinatorSettings settings,
@@ -155,7 +159,9 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
     lost = new LostAssignments(term, evictions, waves, detector::heard);
     var muster = new PlacementGate(detector, term.timeouts(), lost.rollCall(), lost::holdsBack);
 
-    vigil = new LivenessMonitor(term, detector, evictions, topology, waves, this::prepareForLossOf);
+    vigil =
+        new LivenessMonitor(
+            term, detector, evictions, topology, waves, this::prepareForLossOf, this::fence);
     time = new Timekeeping(term, clocks, settings.trustClocks(), vigil::evictSilent);
     var tails = new WalSplitPlanner(detector, settings.shortTailBytes());
     assignments = new AssignmentDriver(term, detector, muster, loads, tails, waves);
@@ -192,14 +198,22 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
     state.sliceAt(storer.weightOfManifest());
     receipts.begin(state);
     balancer.begin(state, topology.shunned());
-    lost.begin(transaction);
+    lost.begin(transaction, headStart.isLogWhole());
+    headStart.plans().ifPresent(it -> assignments.reassigner().adopt(state, it));
     state.observe(this::touched);
     state.servers().latest().forEach(server -> touched(server.incarnation()));
     state.unsettled().forEach(this::touched);
     react(transaction, List.of());
     vigil.begin(transaction);
     // What this process found and sealed as a standby.
-    planHeirsOf(term.silence().current().lost());
+    Set<String> gone = term.silence().current().lost();
+    planHeirsOf(gone);
+    maps.feedTablesOn(
+        state.servers().latest().stream()
+            .filter(it -> gone.contains(it.address().toString()))
+            .map(ServerState::incarnation)
+            .toList(),
+        transaction);
     fences.recentlySealed().forEach(assignments.reassigner()::readAhead);
     tick(transaction);
     new GarbageCollector(term, lost::awaitedFiles).collect(transaction);
@@ -310,6 +324,10 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
     fences.prepareForServersAt(addresses);
   }
 
+  private void fence(IncarnationId server) {
+    deadLogs.fence(server);
+  }
+
   private void planHeirsOf(Set<String> addresses) {
     assignments.reassigner().prepareForLossOf(it -> addresses.contains(it.address().toString()));
   }
@@ -334,6 +352,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
     roster.tick(transaction);
     time.tick();
     lost.tick(transaction);
+    topology.setSettled(term.engine().generation(), lost.isSettled(transaction.state()));
     assignments.tick(transaction);
     vigil.tick(transaction);
     balancer.tick(transaction);
