@@ -21,6 +21,7 @@ public record Machine(int cores, long memoryMib) {
   static final int MANY_NODES = 24;
 
   private static final long LEAST_HEAP_MIB = 256;
+  private static final long LEAST_YOUNG_MIB = 128;
 
   /** The serial collector goes through a heap of this size well within the limit on silence. */
   private static final long LARGEST_SERIAL_HEAP_MIB = 512;
@@ -95,6 +96,10 @@ public record Machine(int cores, long memoryMib) {
     options.addAll(g1Options(role));
     long heapMib = heapMib(role, plan);
     options.addAll(List.of("-Xms" + heapMib + "m", "-Xmx" + heapMib + "m"));
+    if (role == Role.SERVER) {
+      // After a slow pause G1 goes down to the least, which the survivors alone would fill.
+      options.add("-XX:NewSize=" + Math.min(heapMib / 10, LEAST_YOUNG_MIB) + "m");
+    }
     if (!touchesHeapsLater()) {
       options.add("-XX:+AlwaysPreTouch");
     }

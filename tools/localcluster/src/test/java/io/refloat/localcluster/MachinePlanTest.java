@@ -28,6 +28,7 @@ class MachinePlanTest {
   @Test
   void heapsAreFixedAndTouchedAndShareFiveEighthsOfTheMemory() {
     assertThat(optionsOf(Role.SERVER, STORE)).contains("-Xms2048m", "-Xmx2048m");
+    assertThat(optionsOf(Role.SERVER, STORE)).contains("-XX:NewSize=128m");
     boolean touchedFirst = optionsOf(Role.SERVER, STORE).contains("-XX:+AlwaysPreTouch");
     boolean touchedLater =
         new Site.Deployed(STORE, new ClusterFolder(Path.of("/data")))
