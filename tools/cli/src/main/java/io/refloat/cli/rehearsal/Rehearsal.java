@@ -6,12 +6,15 @@ import io.refloat.client.ClientOptions;
 import io.refloat.client.RefloatClient;
 import io.refloat.coordinator.Coordinator;
 import io.refloat.coordinator.CoordinatorSettings;
+import io.refloat.environment.Deadline;
 import io.refloat.environment.Environment;
 import io.refloat.environment.SilentNodes;
 import io.refloat.environment.Timeouts;
 import io.refloat.protocol.Address;
-import io.refloat.protocol.probes.SilenceReports;
-import io.refloat.protocol.silence.SilenceGrpc;
+import io.refloat.protocol.StorageLayout;
+import io.refloat.protocol.control.HostingGrpc;
+import io.refloat.protocol.control.InspectReply;
+import io.refloat.protocol.control.InspectRequest;
 import io.refloat.server.ServerIdentity;
 import io.refloat.server.ServerSettings;
 import io.refloat.server.StorageServer;
@@ -24,6 +27,8 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Has two servers inherit a third's shards, and a standby take over, all by the real code. A real
@@ -49,6 +54,10 @@ public final class Rehearsal {
       Faults.on(
           Faults.Call.READ_FILE, "", new Faults.Fate.Succeed(Duration.ofMillis(1), Duration.ZERO));
 
+  /** So that the last writes stay in the log's tail. No shard is loaded early without one. */
+  private static final Faults NO_CHECKPOINTS =
+      Faults.on(Faults.Call.COMMIT_FILE, StorageLayout.AHEAD_FILES, new Faults.Fate.Refuse());
+
   /**
    * How much is played. The JVM compiles a method after some 250 calls.
    *
@@ -67,6 +76,7 @@ public final class Rehearsal {
   private final MemoryStorage storage;
   private final Queue<Coordinator> coordinators = new ArrayDeque<>();
   private final Deque<StorageServer> servers = new ArrayDeque<>();
+  private int earlyShards;
 
   Rehearsal(Environment environment) {
     this.environment = environment;
@@ -81,17 +91,20 @@ public final class Rehearsal {
         RefloatClient.connect(COORDINATORS, ClientOptions.DEFAULT, network, environment)) {
       startCoordinator();
       var requests = new SampleRequests(client, TABLE, environment);
-      requests.awaitLive(startServer(HEIR));
-      requests.awaitLive(startServer(OTHER_HEIR));
+      requests.awaitLive(startServer(HEIR, slowStorage()));
+      requests.awaitLive(startServer(OTHER_HEIR, slowStorage()));
       startCoordinator();
-      requests.awaitLive(startServer("doomed"));
+      MemoryStorage doomed = storage.connect(environment);
+      requests.awaitLive(startServer("doomed", doomed));
       requests.create(script.shards());
       requests.add(BATCH_ROWS, Long.BYTES);
       client.admin().run(flushTable(TABLE));
       write(requests, script);
-      suspectLastServer();
-      servers.removeLast().close();
+      doomed.inject(NO_CHECKPOINTS);
+      requests.add(BATCH_ROWS, Long.BYTES);
+      loseLastServer();
       requests.revisit(script.backlog());
+      earlyShards = inspectAll().mapToInt(it -> it.getInherited().getEarlyShards()).sum();
       requests.reshape(OTHER_HEIR);
       coordinators.remove().close();
       return client.admin().status().getRecoveriesCount();
@@ -101,16 +114,33 @@ public final class Rehearsal {
     }
   }
 
-  private void suspectLastServer() {
-    Set<String> doomed = Set.of(servers.getLast().address().toString());
-    var silent = new SilentNodes(doomed, Set.of(), Set.of(), Set.of());
-    network
-        .call(
-            servers.getFirst().address(),
-            SilenceGrpc.getReportMethod(),
-            SilenceReports.encode(silent, 1, 1),
-            Timeouts.DEFAULT.giveUp())
-        .join();
+  /** How many shards the heirs have loaded before their command. */
+  int earlyShards() {
+    return earlyShards;
+  }
+
+  /** As in a silent loss, its heirs have the time to read its log before the verdict. */
+  private void loseLastServer() throws InterruptedException {
+    StorageServer doomed = servers.removeLast();
+    try (doomed) {
+      Set<String> suspects = Set.of(doomed.address().toString());
+      coordinators
+          .element()
+          .silence()
+          .publish(new SilentNodes(suspects, Set.of(), Set.of(), Set.of()));
+      var patience = Deadline.after(environment, Timeouts.DEFAULT.late());
+      while (!patience.hasPassed() && inspectAll().anyMatch(it -> it.getTailsReadMicros() == 0)) {
+        environment.sleep(EACH_BATCH.interval());
+      }
+    }
+  }
+
+  private Stream<InspectReply> inspectAll() {
+    var request = InspectRequest.getDefaultInstance();
+    Duration timeout = Timeouts.DEFAULT.giveUp();
+    return servers.stream()
+        .map(it -> network.call(it.address(), HostingGrpc.getInspectMethod(), request, timeout))
+        .map(CompletableFuture::join);
   }
 
   private void write(SampleRequests requests, Script script) throws InterruptedException {
@@ -118,7 +148,6 @@ public final class Rehearsal {
       requests.add(BATCH_ROWS, script.valueBytes());
       environment.sleep(EACH_BATCH.interval().multipliedBy(3));
     }
-    requests.add(BATCH_ROWS, Long.BYTES); // which is usually left in the log's tail
   }
 
   private void startCoordinator() {
@@ -132,14 +161,18 @@ public final class Rehearsal {
             storage));
   }
 
-  private String startServer(String name) {
+  private MemoryStorage slowStorage() {
+    MemoryStorage slow = storage.connect(environment);
+    slow.inject(SLOW_READS);
+    return slow;
+  }
+
+  private String startServer(String name, MemoryStorage own) {
     var settings =
         ServerSettings.of(new ServerIdentity(name, name, new Address(name, 1)), COORDINATORS)
             .withHeap(HEAP_BYTES)
             .withAhead(EACH_BATCH);
-    MemoryStorage slow = storage.connect(environment);
-    slow.inject(SLOW_READS);
-    servers.add(StorageServer.start(settings, environment, network.connect(), slow));
+    servers.add(StorageServer.start(settings, environment, network.connect(), own));
     return name;
   }
 }

@@ -87,7 +87,7 @@ public final class SampleRequests {
   }
 
   /** Splits the first shard, merges it again and moves it, each while its rows are in use. */
-  public void reshape(String target) {
+  public void reshape(String target) throws InterruptedException {
     List<OperationRequest> operations =
         List.of(
             splitShard(table.name(), key(0).concat(COLUMN)),
@@ -100,6 +100,7 @@ public final class SampleRequests {
       while (!done.isDone()) {
         table.write(change(0, Long.BYTES));
         table.getAsync(key(0), Cells.NEWEST).join();
+        environment.sleep(Duration.ofMillis(1));
       }
       done.join();
     }
