@@ -74,6 +74,25 @@ class FirstReadsTest {
         });
   }
 
+  /** A get of a row that no file has brings their indexes there, and no block of cells. */
+  @Test
+  void aShortScanNeedsOneRoundTripForBlocksWhereverItBegins() {
+    run(
+        (bed, owner, shard) -> {
+          TestServer heir = bed.server("heir");
+          inherit(bed, owner, shard, heir);
+          for (int row = 2000; row < 7900; row += 151) {
+            var _ = heir.read(shard, row + "absent");
+            long start = heir.node().nanos();
+
+            var page = heir.send(DataGrpc.getScanMethod(), tenRowsFrom(shard, "" + row)).join();
+
+            assertThat(page.getRowsList()).hasSize(10);
+            assertThat(heir.node().since(start).dividedBy(ROUND_TRIP)).as("from %d", row).isOne();
+          }
+        });
+  }
+
   @Test
   void aCommandThatOvertakesThePreparationReadsNoFileEither() {
     run(

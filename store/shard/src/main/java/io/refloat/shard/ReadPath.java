@@ -165,7 +165,7 @@ final class ReadPath {
               ? List.of()
               : held.files().stream().filter(start::wouldWaitFor).toList();
       if (cold.size() >= 2) {
-        scope.rehearse(() -> fetch(cold, start, scope));
+        scope.rehearse(() -> fetch(cold, held.files(), start, scope));
       }
     } finally {
       held.readers().leave();
@@ -173,13 +173,25 @@ final class ReadPath {
   }
 
   /** Only the files that take more than one read get threads. */
-  private void fetch(List<SortedFile> cold, ReadStart start, ReadScope scope) {
-    var batch = new BlockBatch();
+  private void fetch(
+      List<SortedFile> cold, List<SortedFile> all, ReadStart start, ReadScope scope) {
+    if (start.scanned() != null) {
+      // First, since the blocks that a scan takes of one file depend on the others' indexes.
+      List<SortedFile> unindexed =
+          cold.stream().filter(it -> it.lacksIndexAt(start.key())).toList();
+      Prefetcher.forEach(environment, unindexed, it -> it.fetchIndexAt(start.key(), scope));
+    }
+    var batch = new BlockBatch(start.scanned());
     var fetches = new ArrayList<Runnable>();
     fetches.add(() -> batch.fetch(scope, read -> environment.start("shard fetch", read)));
     for (SortedFile file : cold) {
       if (!start.addTo(batch, file)) {
         fetches.add(() -> start.prefetch(file, scope));
+      }
+    }
+    for (SortedFile file : all) {
+      if (!cold.contains(file)) {
+        start.offerTo(batch, file);
       }
     }
     if (fetches.size() == 1) {

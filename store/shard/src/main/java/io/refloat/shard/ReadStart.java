@@ -54,7 +54,14 @@ record ReadStart(StoredCell key, @Nullable KeyRange scanned, CellDemand demand, 
 
   /** For a file that it would wait for. False if that needs a {@link #prefetch} instead. */
   boolean addTo(BlockBatch batch, SortedFile file) {
-    return file.addTo(batch, key, demand, scanned != null);
+    return file.addTo(batch, key, demand);
+  }
+
+  /** For a file that it would not wait for. A scan may still want its next block. */
+  void offerTo(BlockBatch batch, SortedFile file) {
+    if (scanned != null && isScanned(file, scanned)) {
+      var _ = addTo(batch, file);
+    }
   }
 
   void prefetch(SortedFile file, ReadScope scope) {

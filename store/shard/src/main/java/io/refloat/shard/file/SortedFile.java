@@ -11,7 +11,6 @@ import io.refloat.storage.FileReader;
 import io.refloat.storage.Locator;
 import io.refloat.storage.SharedStorage;
 import java.nio.ByteBuffer;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -286,24 +285,34 @@ public final class SortedFile {
   }
 
   /**
-   * For a seek that would wait. Adds its block of cells to the batch, if that is all that it lacks,
-   * and says whether it has.
+   * Adds a seek to the batch if that lacks no more than blocks of cells, and says whether it has.
    */
-  public boolean addTo(BlockBatch batch, StoredCell key, CellDemand demand, boolean isScan) {
+  public boolean addTo(BlockBatch batch, StoredCell key, CellDemand demand) {
     if (!covers(key)
         || reader.isReadWhole()
         || !(descend(key, this::ifPresent) instanceof IndexEntry.Section section)) {
       return false;
     }
     byte[] index =
-        isScan || ifPresent(section.filter()) != null ? ifPresent(section.extent()) : null;
-    List<BlockHandle> extents =
-        index == null
-            ? List.of()
-            : BlockBatch.extentsAt(key, new RowBlockCursor(index), demand, isScan);
-    return !extents.isEmpty()
-        && extents.getLast().end() <= reader.length()
-        && batch.add(new BlockBatch.Read(ref.path(), reader, cache, extents));
+        batch.isForAScan() || ifPresent(section.filter()) != null
+            ? ifPresent(section.extent())
+            : null;
+    var source = new BlockBatch.Source(ref.path(), reader, cache);
+    return index != null && batch.add(source, key, new RowBlockCursor(index), demand);
+  }
+
+  /** Whether {@link #addTo} would refuse a scan's seek only for want of {@link #fetchIndexAt}. */
+  public boolean lacksIndexAt(StoredCell key) {
+    IndexEntry found = covers(key) && !reader.isReadWhole() ? descend(key, this::ifPresent) : null;
+    return found != null && ifPresent(found.extent()) == null;
+  }
+
+  /** Brings the indexes that lead to {@code key} into the cache and the scope. */
+  public void fetchIndexAt(StoredCell key, ReadScope scope) {
+    Function<BlockHandle, byte[]> indexes = indexes(scope);
+    if (descend(key, indexes) instanceof IndexEntry.Section section) {
+      var _ = indexes.apply(section.extent());
+    }
   }
 
   private boolean covers(StoredCell key) {
