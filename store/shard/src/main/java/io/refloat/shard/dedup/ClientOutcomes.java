@@ -7,9 +7,9 @@ import io.refloat.shard.model.CorruptDataException;
 import io.refloat.shard.model.Outcome;
 import io.refloat.shard.model.Sender;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.LongConsumer;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -140,11 +140,10 @@ final class ClientOutcomes {
   private void halve(int index, OutcomePack pack, long coming) {
     var entries = new ArrayList<OutcomePack.Entry>();
     pack.forEach(entries::add);
-    long middle =
-        LongStream.concat(
-                entries.stream().mapToLong(OutcomePack.Entry::number), LongStream.of(coming))
-            .sorted()
-            .toArray()[(entries.size() + 1) / 2];
+    var numbers = new ArrayList<>(List.of(coming));
+    entries.forEach(entry -> numbers.add(entry.number()));
+    Collections.sort(numbers);
+    long middle = numbers.get(numbers.size() / 2);
     heapBytes -= pack.heapBytes();
     var lower = new OutcomePack(pack.start());
     var upper = new OutcomePack(middle);
@@ -238,9 +237,17 @@ final class ClientOutcomes {
     finishBelow(in.readVarLong());
     highestStamp = Math.max(highestStamp, in.readSigned());
     for (int left = in.readVarInt(); left > 0; left--) {
-      OutcomePack.read(in, entry -> add(entry.number(), entry.stamp(), entry.outcome()));
+      OutcomePack.read(in, this::absorb);
     }
     finishBelow(finishedBelow);
+  }
+
+  private void absorb(OutcomePack.Entry entry) {
+    if (entry.number() >= 0 && entry.number() < finishedBelow) {
+      noteStamp(entry.stamp());
+    } else {
+      add(entry.number(), entry.stamp(), entry.outcome());
+    }
   }
 
   long horizon() {

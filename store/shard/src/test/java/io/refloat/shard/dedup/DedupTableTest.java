@@ -51,6 +51,21 @@ class DedupTableTest {
   }
 
   @Test
+  void outcomesThatTheirClientHasFinishedWithAreNotTakenIn() {
+    var older = new DedupTable(1 << 20);
+    for (long number = 1; number <= 1_000; number++) {
+      older.remember(new ChangeId(1, number, 7, 0), APPLIED);
+    }
+    var memory = new DedupTable(1 << 20);
+    memory.remember(new ChangeId(1, 1_001, 5, 1_000), APPLIED);
+
+    memory.absorb(older.encode());
+
+    assertThat(memory.recall(new ChangeId(1, 1_000, 7, 0))).isEqualTo(APPLIED);
+    assertThat(memory.recall(new ChangeId(1, 999, 7, 0))).isInstanceOf(Outcome.Forgotten.class);
+  }
+
+  @Test
   void tokensFromAClockThatIsAheadWaitOnceTheyHaveHalfOfTheRoom() {
     var memory = new DedupTable(1 << 20);
     long now = 900 * MINUTE;
