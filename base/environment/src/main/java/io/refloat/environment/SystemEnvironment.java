@@ -3,6 +3,7 @@ package io.refloat.environment;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -97,6 +98,16 @@ final class SystemEnvironment implements Environment {
   @Override
   public RandomGenerator random() {
     return ThreadLocalRandom.current();
+  }
+
+  /** One for all, since a server takes a ticket for each call that waits for a recovery. */
+  @Override
+  public RandomGenerator secureRandom() {
+    return SharedSecureRandom.INSTANCE;
+  }
+
+  private static final class SharedSecureRandom {
+    static final SecureRandom INSTANCE = new SecureRandom();
   }
 
   @Override
