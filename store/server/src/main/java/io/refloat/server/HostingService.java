@@ -57,7 +57,7 @@ final class HostingService {
     var cuts = new ReadersCuts(routes);
     routes
         .addBlocking(HostingGrpc.getCommandMethod(), process.environment(), this::command)
-        .addBlocking(HostingGrpc.getFetchEditsMethod(), process.environment(), this::fetchEdits)
+        .add(HostingGrpc.getFetchEditsMethod(), this::fetchEdits)
         .addBlocking(
             HostingGrpc.getChooseSplitKeyMethod(),
             process.environment(),
@@ -95,11 +95,11 @@ final class HostingService {
     return CompletableFuture.completedFuture(drafts.keep(request));
   }
 
-  private FetchEditsReply fetchEdits(FetchEditsRequest request) throws InterruptedException {
+  private CompletableFuture<FetchEditsReply> fetchEdits(FetchEditsRequest request) {
     WalSplitter stretches = living(request.getSplitterIncarnation()).stretches();
-    var answer =
-        stretches.take(RecoveryWire.decode(request), RecoveryContext.SPLITTER_ANSWERS_WITHIN);
-    return RecoveryWire.encode(answer);
+    return stretches
+        .take(RecoveryWire.decode(request), RecoveryContext.SPLITTER_ANSWERS_WITHIN)
+        .thenApply(RecoveryWire::encode);
   }
 
   private ChooseSplitKeyReply chooseSplitKey(ChooseSplitKeyRequest request, ReadersCuts cuts) {

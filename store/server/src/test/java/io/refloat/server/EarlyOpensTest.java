@@ -7,10 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.control.DeadLog;
+import io.refloat.protocol.control.FetchEditsRequest;
 import io.refloat.protocol.control.HostingGrpc;
 import io.refloat.protocol.control.PrepareRequest;
 import io.refloat.protocol.control.ShardCommand;
+import io.refloat.protocol.control.SortedFile;
 import io.refloat.protocol.control.Stretch;
+import io.refloat.protocol.control.WitnessRequest;
 import io.refloat.protocol.data.Change;
 import io.refloat.protocol.data.Outcome;
 import io.refloat.server.checkpoint.CheckpointPolicy;
@@ -20,8 +23,10 @@ import io.refloat.storage.memory.Faults.Fate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An heir that loads a shard from a draft, before any command has given it the shard. */
@@ -101,6 +106,136 @@ class EarlyOpensTest {
 
           assertThat(calls).doesNotContain(Call.READ_FILE, Call.READ_LOG);
           loss.assertWhole();
+        });
+  }
+
+  /** One file has no outline and cannot be read ahead, so that its opening shows as a read. */
+  @Test
+  void itsFilesAreOpenedWhileTheTailIsOnItsWay() {
+    run(
+        loss -> {
+          TestServer other = loss.bed().server("other");
+          ShardRecord donor = loss.bed().newShardOn(other);
+          other.put(donor, "cleared", "v");
+          other.obey(donor.flush(2));
+          SortedFile cleared = donor.files.getFirst().toBuilder().setCleared(true).build();
+          loss.shard().files.add(cleared);
+          var tail = new Testbed.Gate(Call.READ_LOG, "");
+          var reads = new AtomicInteger();
+          loss.heir()
+              .storage()
+              .inject(
+                  (call, name) ->
+                      call == Call.READ_FILE
+                              && name.equals(cleared.getPath())
+                              && reads.incrementAndGet() == 1
+                          ? new Fate.Refuse()
+                          : tail.fateOf(call, name));
+
+          loss.draft(loss.shard().open());
+          loss.seal(loss.log());
+          loss.pause();
+
+          assertThat(tail.isHolding()).isTrue();
+          assertThat(reads).hasValue(2);
+          tail.open();
+          loss.open();
+          assertThat(loss.heir().inspect().getInherited().getEarlyShards()).isOne();
+          loss.assertWhole();
+        });
+  }
+
+  /** Or else its answer would queue behind the splitter's own opens. */
+  @Test
+  void aSplitterHandsOutAShortTailWithoutAThreadOfItsOwn() {
+    run(
+        loss -> {
+          TestServer splitter = loss.heir();
+          loss.seal(loss.log());
+          loss.pause();
+          var request =
+              FetchEditsRequest.newBuilder()
+                  .setSplitterIncarnation(splitter.incarnation())
+                  .setDeadIncarnation(loss.log().getIncarnation())
+                  .setStretch(loss.log().getTail(0))
+                  .setAllowanceBytes(1 << 20);
+          request
+              .addEpochsBuilder()
+              .setEpoch(loss.shard().open().getOpen().getBequests(0).getEpoch());
+          var clock = WitnessRequest.getDefaultInstance();
+
+          long before = splitter.node().threadsStarted();
+          splitter.send(HostingGrpc.getWitnessMethod(), clock).join();
+          long forAnyCall = splitter.node().threadsStarted() - before;
+          var reply = splitter.send(HostingGrpc.getFetchEditsMethod(), request.build()).join();
+
+          assertThat(reply.getGroupsList()).hasSize(1);
+          assertThat(splitter.node().threadsStarted() - before).isEqualTo(2 * forAnyCall);
+        });
+  }
+
+  @Test
+  void anHeirReadsAShortTailItselfBesideASplitterThatStalls() {
+    run(
+        loss -> {
+          TestServer splitter = loss.bed().server("splitter");
+          DeadLog.Builder log = loss.log().toBuilder();
+          log.addSplittersBuilder()
+              .setIncarnation(splitter.incarnation())
+              .setAddress(splitter.server().address().toString());
+          splitter.node().pause();
+
+          loss.draft(loss.shard().open());
+          loss.seal(log.build());
+          loss.pause();
+
+          assertThat(loss.heir().inspect().getTailsReadMicros()).isPositive();
+          loss.open();
+          loss.assertWhole();
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "1100, true"})
+  void anHeirThatHasJustInheritedReadsNothingForAnotherSuspect(int millisLater, boolean reads) {
+    run(
+        loss -> {
+          TestServer suspect = loss.bed().server("suspect", settings -> settings.withAhead(EAGER));
+          ShardRecord shard = loss.bed().newShardOn(suspect);
+          suspect.put(shard, "run", "v");
+          awaitNoTail(loss.bed(), suspect);
+          DeadLog log = lose(loss.bed(), suspect);
+          loss.open();
+          loss.bed().sleep(Duration.ofMillis(millisLater));
+          var gate =
+              new Testbed.Gate(Call.READ_FILE, StorageLayout.AHEAD_FILES + log.getIncarnation());
+          loss.heir().storage().inject(gate);
+
+          new Loss(loss.bed(), loss.heir(), shard, log, loss.increment(), loss.outcome())
+              .draft(shard.open());
+          loss.pause();
+
+          assertThat(gate.isHolding()).isEqualTo(reads);
+          gate.open();
+        });
+  }
+
+  @Test
+  void anHeirPutsOffItsOwnCheckpointForASecond() {
+    run(
+        loss -> {
+          TestServer heir = loss.bed().server("eager", settings -> settings.withAhead(EAGER));
+          var round = new Testbed.Gate(Call.COMMIT_FILE, StorageLayout.AHEAD_FILES);
+          heir.storage().inject(round);
+          heir.command(
+              heir.request(loss.bed().assign(loss.shard(), heir).open()).addDeadLogs(loss.log()));
+          heir.put(loss.shard(), "new", "v");
+
+          loss.bed().sleep(Duration.ofMillis(800));
+          assertThat(round.isHolding()).isFalse();
+          loss.bed().sleep(Duration.ofMillis(500));
+          assertThat(round.isHolding()).isTrue();
+          round.open();
         });
   }
 

@@ -1,5 +1,7 @@
 package io.refloat.shard;
 
+import static java.util.Comparator.comparingLong;
+
 import io.refloat.shard.file.FileOutline;
 import io.refloat.shard.file.SortedFile;
 import io.refloat.shard.model.Epoch;
@@ -70,6 +72,15 @@ public record OpenSpec(
         cleared,
         inPlaceOfSpills,
         outlines);
+  }
+
+  /** The oldest first. */
+  List<ReplaySource> inheritancesInOrder() {
+    return inheritances.stream().sorted(comparingLong(it -> it.epoch().value())).toList();
+  }
+
+  KeyRange rangeOf(ReplaySource inheritance) {
+    return inheritance.range().intersect(range);
   }
 
   /**

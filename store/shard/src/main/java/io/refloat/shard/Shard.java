@@ -36,6 +36,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One opening of one shard. It keeps no threads: every method runs on its caller's, and any number
@@ -64,16 +65,17 @@ public final class Shard {
   private Shard(
       ShardContext context,
       OpenSpec planned,
+      @Nullable StoredPast openedAhead,
       Supplier<ShardGrant> grant,
       BooleanSupplier cancelled) {
     this.context = context;
     this.range = planned.range();
-    WriteHistory history = context.newHistory();
     var granted = new GrantedParts(context, range, grant, cancelled);
     var salvaged = new ArrayList<SortedFile>();
     planned.givenUp().forEach(ref -> salvaged.addAll(granted.salvage().ofSortedFile(ref)));
     ShardLoader.Past past =
-        new ShardLoader(context, planned, history).load(granted::salvage, salvaged, cancelled);
+        new ShardLoader(context, planned, openedAhead).load(granted::salvage, salvaged, cancelled);
+    WriteHistory history = past.history();
 
     host = granted.salvage().host();
     epoch = granted.epoch();
@@ -103,20 +105,23 @@ public final class Shard {
    */
   public static Shard open(
       ShardContext context, OpenSpec opening, ShardHost host, BooleanSupplier cancelled) {
-    return open(context, opening, () -> new ShardGrant(opening.epoch(), host), cancelled);
+    return open(context, opening, null, () -> new ShardGrant(opening.epoch(), host), cancelled);
   }
 
   /**
    * The same for a shard that may have no epoch yet. It asks for the {@code grant} once, when it
    * has read its past or must write, and that may block or throw. Unless storage is full, the epoch
    * of {@code planned} is not used.
+   *
+   * @param openedAhead from the very files and runs that {@code planned} has, if at all
    */
   public static Shard open(
       ShardContext context,
       OpenSpec planned,
+      @Nullable StoredPast openedAhead,
       Supplier<ShardGrant> grant,
       BooleanSupplier cancelled) {
-    return new Shard(context, planned, grant, cancelled);
+    return new Shard(context, planned, openedAhead, grant, cancelled);
   }
 
   /**

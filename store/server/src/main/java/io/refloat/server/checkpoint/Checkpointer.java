@@ -93,6 +93,9 @@ public final class Checkpointer {
     for (long waited = 1; !host.lifetime().isOver(); waited++) {
       long before = host.log().end().offset();
       environment.sleep(pace.interval());
+      if (shards.isInheriting() && CheckpointPolicy.mayYield(unsplitBytes(), waited)) {
+        continue; // a round costs as much as to open all that it inherits
+      }
       outlines.update(pace.interval().dividedBy(4));
       long end = host.log().end().offset();
       long flushed = shards.oldestNeededIn(host.log()).offset();

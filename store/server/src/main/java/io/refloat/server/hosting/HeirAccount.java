@@ -72,7 +72,7 @@ final class HeirAccount {
   }
 
   synchronized void told(List<HostedShard> shards) {
-    List<HostedShard> orphans = shards.stream().filter(it -> isOrphan(it.assignment())).toList();
+    List<HostedShard> orphans = shards.stream().filter(it -> it.assignment().isOrphan()).toList();
     if (!orphans.isEmpty()) {
       ongoing().opening.addAll(orphans);
     }
@@ -81,7 +81,7 @@ final class HeirAccount {
   /** For a shard that has just begun to serve. */
   synchronized void opened(PendingOpen open, ReplaySources.Share share) {
     Recovery recovery = current;
-    if (recovery == null || !isOrphan(open.planned())) {
+    if (recovery == null || !open.planned().isOrphan()) {
       return;
     }
     HeirReport.Builder report = recovery.report;
@@ -107,10 +107,6 @@ final class HeirAccount {
       recovery = lastOpened;
     }
     return recovery == null ? HeirReport.getDefaultInstance() : reportOf(recovery);
-  }
-
-  private static boolean isOrphan(ShardAssignment shard) {
-    return shard.bequests().stream().anyMatch(it -> !it.log().isHandover());
   }
 
   private Recovery ongoing() {

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 public final class HostedShards {
   private static final int MOST_AWAITED = 1_024;
 
+  /** For about so long after its command, an heir is busy with its opens and their backlog. */
+  private static final Duration INHERITING = Duration.ofSeconds(1);
+
   private final Map<HostedShardId, HostedShard> byId = new ConcurrentHashMap<>();
   private final AtomicLong highestEpoch = new AtomicLong();
   private final Environment environment;
@@ -24,10 +27,15 @@ public final class HostedShards {
   /** Requests have come for these before any command to open them. */
   private final Map<HostedShardId, CompletableFuture<Boolean>> awaited = new ConcurrentHashMap<>();
 
+  private volatile long inheritedNanos;
+  private volatile long draftedNanos;
+
   /** A client may hear that a shard is here up to {@code newsMayLeadBy} before this server does. */
   public HostedShards(Environment environment, Duration newsMayLeadBy) {
     this.environment = environment;
     this.newsMayLeadBy = newsMayLeadBy;
+    inheritedNanos = environment.nanos() - INHERITING.toNanos();
+    draftedNanos = inheritedNanos;
   }
 
   public @Nullable HostedShard find(HostedShardId id) {
@@ -52,6 +60,7 @@ public final class HostedShards {
    * wait for that, however far a busy server lets them get ahead of it.
    */
   void expect(HostedShardId id, Duration time) {
+    draftedNanos = environment.nanos();
     if (awaited.size() < MOST_AWAITED) {
       var _ = awaitCommand(id, time);
     }
@@ -75,6 +84,16 @@ public final class HostedShards {
     } else if (held != null) {
       held.complete(false);
     }
+  }
+
+  /** Whether a dead server's shards have just been given to this one. */
+  boolean hasJustInherited() {
+    return environment.nanos() - inheritedNanos < INHERITING.toNanos();
+  }
+
+  /** The same, or whether some are probably about to be. Work that can wait then should. */
+  public boolean isInheriting() {
+    return hasJustInherited() || environment.nanos() - draftedNanos < INHERITING.toNanos();
   }
 
   /** Includes every shard that is here for the whole of the iteration. */
@@ -106,6 +125,9 @@ public final class HostedShards {
   void add(HostedShard shard) {
     byId.put(shard.id(), shard);
     highestEpoch.accumulateAndGet(shard.epoch().value(), Math::max);
+    if (shard.assignment().isOrphan()) {
+      inheritedNanos = environment.nanos();
+    }
     stopAwaiting(shard.id());
   }
 

@@ -114,7 +114,7 @@ public final class MemtableAccounting implements RecoveryContext.Memory {
       return 0;
     }
     long least = Math.max(limit / 32, 1);
-    long wanted = logBytes * HEAP_PER_REPLAYED_BYTE + HEAP_PER_REPLAY;
+    long wanted = heapToReplay(logBytes);
     long promise = Math.min(wanted, Math.max(free / 2, least));
     promised.addAndGet(promise);
     return promise;
@@ -126,7 +126,7 @@ public final class MemtableAccounting implements RecoveryContext.Memory {
    * nothing, since no flush may come, and leaves in the log what does not fit.
    */
   synchronized long promiseWithoutSpilling(long logBytes) {
-    long wanted = logBytes * HEAP_PER_REPLAYED_BYTE + HEAP_PER_REPLAY;
+    long wanted = heapToReplay(logBytes);
     long free = freeBytes();
     if (free < wanted && promised.get() > HEAP_PER_REPLAY) {
       return 0;
@@ -134,6 +134,11 @@ public final class MemtableAccounting implements RecoveryContext.Memory {
     long promise = Math.clamp(free, 1, wanted);
     promised.addAndGet(promise);
     return promise;
+  }
+
+  /** What a replay is promised if there is room. */
+  static long heapToReplay(long logBytes) {
+    return logBytes * HEAP_PER_REPLAYED_BYTE + HEAP_PER_REPLAY;
   }
 
   /**

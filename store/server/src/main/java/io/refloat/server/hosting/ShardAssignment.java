@@ -42,6 +42,11 @@ record ShardAssignment(
         isUnlisted);
   }
 
+  /** Whether it has edits in a dead server's log, and not only some that were handed over. */
+  boolean isOrphan() {
+    return bequests.stream().anyMatch(it -> !it.log().isHandover());
+  }
+
   /** Whether loading either would give the same, whatever their epochs. */
   boolean hasSourcesOf(ShardAssignment other) {
     return bequests.size() == other.bequests.size()

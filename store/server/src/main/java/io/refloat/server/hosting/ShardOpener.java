@@ -15,6 +15,7 @@ import io.refloat.shard.OpenSpec;
 import io.refloat.shard.Shard;
 import io.refloat.shard.ShardContext;
 import io.refloat.shard.ShardGrant;
+import io.refloat.shard.StoredPast;
 import io.refloat.shard.file.FileOutline;
 import io.refloat.shard.model.FileRef;
 import io.refloat.shard.run.WalBackedFiles;
@@ -102,6 +103,8 @@ public final class ShardOpener {
   /** For shards that this server will be given if their owner is dead. Returns at once. */
   void prepare(PrepareRequest request) {
     account.prepared(request);
+    // First, since other heirs may be waiting for the stretches that this one splits.
+    preparer.prepare(DraftedOpens.withoutDraft(request));
     List<ShardAssignment> known =
         earlyOpens.learn(request).stream()
             .filter(
@@ -115,7 +118,6 @@ public final class ShardOpener {
       ReplaySources gathered = gather(opens);
       opens.forEach(it -> startThread(it, gathered, firstThreads));
     }
-    preparer.prepare(DraftedOpens.withoutDraft(request));
   }
 
   private boolean hasRoomForEarly(long bytes) {
@@ -211,15 +213,7 @@ public final class ShardOpener {
     ReplaySources.Share share;
     boolean hasTurn;
     try {
-      List<FileRef> files = bequests.isEmpty() ? List.of() : open.planned().files();
-      open.stages().enter(Stage.MANIFEST);
-      share =
-          gathered.await(
-              bequests,
-              outlined -> {
-                open.stages().enter(Stage.TAIL);
-                preparer.readEndsOf(files, outlined);
-              });
+      share = awaitShare(open, gathered);
       open.stages().enter(Stage.QUEUED);
       hasTurn = takeEarlyTurnOrAwaitGrant(open, share);
     } catch (RuntimeException e) {
@@ -248,6 +242,32 @@ public final class ShardOpener {
       lifetime.startDedicated("open-shard", load);
     } else {
       load.run();
+    }
+  }
+
+  /** A tail takes several hops to come, so an early open does the rest of its work meanwhile. */
+  private ReplaySources.Share awaitShare(PendingOpen open, ReplaySources gathered)
+      throws InterruptedException {
+    List<UnflushedEdits> bequests = open.planned().bequests();
+    open.stages().enter(Stage.MANIFEST);
+    ReplaySources.Share stored = gathered.awaitStored(bequests);
+    if (!bequests.isEmpty()) {
+      preparer.readEndsOf(open.planned().files(), stored.outlines().keySet());
+    }
+    long bytes = stored.runTailBytes() + HEAP_PER_BRIEF_OPEN;
+    boolean opensAhead = open.isEarly() && hasRoomForEarly(bytes) && briefOpens.tryTakeSpare();
+    try {
+      if (opensAhead) {
+        open.stages().enter(Stage.LOADING);
+        long heap = MemtableAccounting.heapToReplay(stored.runTailBytes());
+        open.keep(StoredPast.open(context, specOf(open, stored, heap, false)));
+      }
+      open.stages().enter(Stage.TAIL);
+      return gathered.awaitTails(bequests, stored);
+    } finally {
+      if (opensAhead) {
+        briefOpens.giveBack();
+      }
     }
   }
 
@@ -321,7 +341,12 @@ public final class ShardOpener {
       open.stages().enter(Stage.LOADING);
       OpenSpec spec = specOf(open, share, replayMemoryBytes, storageIsFull);
       Shard shard =
-          Shard.open(context, spec, () -> grantOf(open.awaitWith(share)), open::isUnwanted);
+          Shard.open(
+              context,
+              spec,
+              open.takeStored(),
+              () -> grantOf(open.awaitWith(share)),
+              open::isUnwanted);
       open.await().load(shard);
     } catch (RuntimeException e) {
       fail(open, e);

@@ -49,7 +49,7 @@ public final class CheckpointReader {
   private final ManifestLocation place;
   private final Optional<List<Long>> survivors;
   private final LongSupplier clock;
-  private volatile long nanosOfARead;
+  private volatile long nanosOfARead = Long.MAX_VALUE;
 
   // The lock guards the rest. A file that has a locator is opened without a call to anyone.
   private final Lock lock = new ReentrantLock();
@@ -193,7 +193,7 @@ public final class CheckpointReader {
     }
   }
 
-  /** How long storage took to give the manifest, which must have been read. */
+  /** How long storage took to give the manifest. The most that there is until it has. */
   public long nanosOfARead() {
     return nanosOfARead;
   }

@@ -5,16 +5,16 @@ import static java.util.Objects.requireNonNull;
 import io.refloat.environment.Callbacks;
 import io.refloat.shard.file.FileOutline;
 import io.refloat.shard.model.CheckpointedRun;
+import io.refloat.shard.model.LostRuns;
 import io.refloat.shard.model.ReplaySource;
 import io.refloat.shard.model.RunOutline;
 import io.refloat.storage.StoragePath;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Turns the bequests of one command into what a shard is opened with. For any thread. */
@@ -53,46 +53,50 @@ public final class ReplaySources {
   }
 
   /**
-   * Waits for the logs that one shard's bequests are in, and for no other. Throws if one fails.
-   *
-   * @param outlined is told which files have outlines, before any log is waited for
+   * What one shard inherits but for its tails, which it gives as empty. Waits for the manifests and
+   * outlines of its bequests' logs, and for no other. Throws if a manifest cannot be read.
    */
-  public Share await(List<UnflushedEdits> bequests, Consumer<Set<StoragePath>> outlined)
-      throws InterruptedException {
+  public Share awaitStored(List<UnflushedEdits> bequests) throws InterruptedException {
     var begun = bequests.stream().map(it -> gatheringOf(it).outlinesOf(it)).toList();
-    var runsOfEach = bequests.stream().map(it -> gatheringOf(it).runsOf(it)).toList().iterator();
-    var outlines = new HashMap<StoragePath, FileOutline>();
-    for (int i = 0; i < bequests.size(); i++) {
-      gatheringOf(bequests.get(i)).await(begun.get(i)).forEach(it -> outlines.put(it.path(), it));
-    }
-    outlined.accept(outlines.keySet());
     var inheritances = new ArrayList<ReplaySource>();
-
-    long bytes = 0;
-    long edits = 0;
     for (UnflushedEdits bequest : bequests) {
-
-      WalTail tail = gatheringOf(bequest).await(bequest.epoch());
-      WalTailReader contents = tail.contents();
       inheritances.add(
           new ReplaySource(
               bequest.epoch(),
               bequest.range(),
               bequest.flushedThrough(),
-              runsOfEach.next(),
-              contents,
-              tail.bufferBytes(),
-              contents::again,
+              gatheringOf(bequest).runsOf(bequest),
               bequest.log().hasHoles(),
-              gatheringOf(bequest).lostRuns(),
               bequest.cleared()));
+    }
+    var outlines = new HashMap<StoragePath, FileOutline>();
+    for (int i = 0; i < bequests.size(); i++) {
+      gatheringOf(bequests.get(i)).await(begun.get(i)).forEach(it -> outlines.put(it.path(), it));
+    }
+    return new Share(inheritances, 0, 0, outlines);
+  }
+
+  /**
+   * Adds the tails to what {@link #awaitStored} gave for the same bequests. Throws if one fails.
+   */
+  public Share awaitTails(List<UnflushedEdits> bequests, Share stored) throws InterruptedException {
+    Iterator<ReplaySource> withoutTails = stored.inheritances().iterator();
+    var inheritances = new ArrayList<ReplaySource>();
+    long bytes = 0;
+    long edits = 0;
+    for (UnflushedEdits bequest : bequests) {
+      WalTail tail = gatheringOf(bequest).await(bequest.epoch());
+      WalTailReader contents = tail.contents();
+      LostRuns lost = gatheringOf(bequest).lostRuns();
+      inheritances.add(
+          withoutTails.next().withTail(contents, tail.bufferBytes(), contents::again, lost));
       bytes += tail.bytes();
       edits += tail.edits();
     }
-    return new Share(inheritances, bytes, edits, outlines);
+    return new Share(inheritances, bytes, edits, stored.outlines());
   }
 
-  /** Runs {@code action}, which must not block, once {@link #await} need wait for no tail. */
+  /** Runs {@code action}, which must not block, once {@link #awaitTails} need wait for no tail. */
   public void whenGathered(List<UnflushedEdits> bequests, Runnable action) {
     Callbacks.whenDone(
         CompletableFuture.allOf(

@@ -1,6 +1,9 @@
 package io.refloat.server.recovery;
 
+import io.grpc.Status;
+import io.refloat.environment.Callbacks;
 import io.refloat.environment.Environment;
+import io.refloat.environment.StragglerRule;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.control.FetchEditsReply;
 import io.refloat.protocol.control.HostingGrpc;
@@ -20,6 +23,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.function.LongSupplier;
 
 /**
  * Where an heir gets the stretches of one dead log: from the splitter whose turn it is, else from
@@ -30,7 +34,10 @@ final class WalSpanSource {
   /** Not counting those that had been left already, which cost no time. */
   private static final int SPLITTERS_TRIED = 2;
 
-  private static final Duration JUDGE_EVERY = Duration.ofMillis(100);
+  private static final Duration JUDGE_EVERY = Duration.ofMillis(50);
+
+  /** A splitter takes about three of its heirs' reads to answer, unless its machine stalls. */
+  private static final StragglerRule FOR_A_SHORT_TAIL = new StragglerRule(JUDGE_EVERY);
 
   /** Only a last resort: it is the {@link SlowSplitterDetector} that ends a wait. */
   private static final Duration CALL_TIMEOUT = Duration.ofMinutes(1);
@@ -40,8 +47,14 @@ final class WalSpanSource {
   private final Environment environment;
   private final SlowSplitterDetector watch;
   private final SpilledEdits spilled;
+  private final LongSupplier nanosOfARead;
 
-  WalSpanSource(FencedWal dead, RecoveryContext heir, SpilledEdits spilled) {
+  /**
+   * {@code nanosOfARead} is what storage has taken for this heir, or the most if that is unknown.
+   */
+  WalSpanSource(
+      FencedWal dead, RecoveryContext heir, SpilledEdits spilled, LongSupplier nanosOfARead) {
+    this.nanosOfARead = nanosOfARead;
     this.spilled = spilled;
     this.dead = dead;
     this.heir = heir;
@@ -80,10 +93,18 @@ final class WalSpanSource {
     }
     Optional<EditAnswer> own = Optional.empty();
     while (own.isEmpty()) {
-      own = heir.stretches().take(wanted, RecoveryContext.SPLITTER_ANSWERS_WITHIN);
+      own = takeOwn(wanted);
     }
     return new EditAnswer(
         own.get().groups().stream().map(EditGroup::joined).toList(), own.get().stoppedAt());
+  }
+
+  private Optional<EditAnswer> takeOwn(EditQuery wanted) throws InterruptedException {
+    try {
+      return heir.stretches().take(wanted, RecoveryContext.SPLITTER_ANSWERS_WITHIN).get();
+    } catch (ExecutionException e) {
+      throw Status.fromThrowable(e).asRuntimeException();
+    }
   }
 
   /**
@@ -153,16 +174,38 @@ final class WalSpanSource {
                 HostingGrpc.getFetchEditsMethod(),
                 RecoveryWire.encode(splitter, wanted),
                 CALL_TIMEOUT);
-    do {
-      try {
-        return Optional.of(environment.await(call, environment.stretched(JUDGE_EVERY)));
-      } catch (ExecutionException e) {
-        fetch.leave(String.valueOf(e.getCause()));
-      } catch (TimeoutException _) {
-        // Time to see how the others are doing.
-      }
-    } while (fetch.isWorthWaitingFor());
-    call.cancel(false);
-    return Optional.empty();
+    var first = new CompletableFuture<FetchEditsReply>();
+    Callbacks.whenDone(
+        call,
+        (reply, failure) -> {
+          var _ = reply != null ? first.complete(reply) : first.completeExceptionally(failure);
+        });
+    long start = environment.nanos();
+    boolean mayRace = dead.tailBytes() <= WalSplitter.SHORT_BYTES;
+    try {
+      do {
+        try {
+          return Optional.of(environment.await(first, environment.stretched(JUDGE_EVERY)));
+        } catch (ExecutionException e) {
+          fetch.leave(String.valueOf(e.getCause()));
+        } catch (TimeoutException _) {
+          long waited = environment.nanos() - start;
+          if (mayRace && FOR_A_SHORT_TAIL.isLate(waited, nanosOfARead.getAsLong())) {
+            mayRace = false;
+            readBeside(wanted, first);
+          }
+        }
+      } while (fetch.isWorthWaitingFor());
+      return Optional.empty();
+    } finally {
+      call.cancel(false);
+    }
+  }
+
+  /** A short tail costs each heir less to read than a stalled splitter costs them all. */
+  private void readBeside(EditQuery wanted, CompletableFuture<FetchEditsReply> first) {
+    heir.stretches()
+        .take(wanted, RecoveryContext.SPLITTER_ANSWERS_WITHIN)
+        .thenAccept(own -> own.ifPresent(_ -> first.complete(RecoveryWire.encode(own))));
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import io.refloat.environment.Callbacks;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.server.lifecycle.Lifetime;
@@ -17,9 +18,8 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +39,9 @@ public final class WalSplitter {
   private static final int SMALL_AT_ONCE = 32;
 
   private static final long SMALL_BYTES = 32 << 10;
+
+  /** Of a usual tail. An heir's part of it is handed out in well under a millisecond. */
+  static final long SHORT_BYTES = 2 << 20;
 
   /** Of edits, after which a piece ends. A usual segment of the file service is one piece. */
   static final long PIECE_BYTES = 24 << 20;
@@ -60,6 +63,7 @@ public final class WalSplitter {
   private final Environment environment;
   private final ServerCounters counters;
   private final Semaphore smallTurns = new Semaphore(SMALL_AT_ONCE, true);
+  private final Semaphore roomForCalls = new Semaphore(2 * MOST_QUEUED);
   private final AtomicInteger slowTakers = new AtomicInteger();
   private final Semaphore turns = new Semaphore(READ_AT_ONCE, true);
 
@@ -106,24 +110,47 @@ public final class WalSplitter {
   }
 
   /**
-   * The wanted edits, or empty if they are not ready within {@code wait}: then ask again.
+   * The wanted edits, or empty if they are not ready within {@code wait}: then ask again. Never
+   * blocks. Fails with a {@link StatusRuntimeException} if the stretch cannot be read whole.
    *
-   * @throws StatusRuntimeException if the stretch cannot be read whole
+   * <p>A splitter is an heir too, whose opens fill the queue of cheap threads. So a short stretch
+   * is handed out by the thread that has read it, or by the caller's.
    */
-  public Optional<EditAnswer> take(EditQuery wanted, Duration wait) throws InterruptedException {
-    try {
-      Slot slot = slotFor(wanted);
-      SplitWalSpan split = environment.await(slot.split, wait);
-      Optional<EditAnswer> answer = split.take(wanted);
-      if (split.isAllAskedFor(wanted)) {
-        stopWaitingForHeirs(slot);
-      }
-      return answer;
-    } catch (TimeoutException _) {
-      return Optional.empty();
-    } catch (ExecutionException e) {
-      throw Status.ABORTED.withDescription(e.getMessage()).asRuntimeException();
+  public CompletableFuture<Optional<EditAnswer>> take(EditQuery wanted, Duration wait) {
+    Slot slot = slotFor(wanted);
+    if (slot == null || !roomForCalls.tryAcquire()) {
+      return CompletableFuture.failedFuture(
+          Status.RESOURCE_EXHAUSTED
+              .withDescription("too many stretches of log are waiting to be split here")
+              .asRuntimeException());
     }
+    var ready = new CompletableFuture<Optional<SplitWalSpan>>();
+    Callbacks.whenDone(ready, (_, _) -> roomForCalls.release());
+    Environment.Alarm late = environment.after(wait, () -> ready.complete(Optional.empty()));
+    Callbacks.whenDone(
+        slot.split,
+        (split, failure) -> {
+          late.cancel();
+          if (split != null) {
+            ready.complete(Optional.of(split));
+          } else {
+            ready.completeExceptionally(
+                Status.ABORTED.withDescription(String.valueOf(failure)).asRuntimeException());
+          }
+        });
+    Executor thread =
+        wanted.stretch().bytes() <= SHORT_BYTES
+            ? Runnable::run
+            : work -> environment.start("hand-out-edits", work);
+    return ready.thenApplyAsync(split -> split.flatMap(it -> take(wanted, slot, it)), thread);
+  }
+
+  private Optional<EditAnswer> take(EditQuery wanted, Slot slot, SplitWalSpan split) {
+    Optional<EditAnswer> answer = split.take(wanted);
+    if (split.isAllAskedFor(wanted)) {
+      stopWaitingForHeirs(slot);
+    }
+    return answer;
   }
 
   /** Begins to split a stretch that will probably be asked for. Never blocks. */
@@ -134,13 +161,12 @@ public final class WalSplitter {
     }
   }
 
-  private synchronized Slot slotFor(EditQuery wanted) {
+  /** Null if there is no room for one more. */
+  private synchronized @Nullable Slot slotFor(EditQuery wanted) {
     var key = new Key(wanted.dead(), wanted.stretch());
     Slot known = slots.get(key);
     if (known == null && turnsFor(key).getQueueLength() >= MOST_QUEUED) {
-      throw Status.RESOURCE_EXHAUSTED
-          .withDescription("too many stretches of log are waiting to be split here")
-          .asRuntimeException();
+      return null;
     }
     boolean usable = known != null && (known.ready == null || known.ready.stillHas(wanted));
     Slot slot =

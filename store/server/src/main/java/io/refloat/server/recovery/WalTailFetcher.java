@@ -76,9 +76,9 @@ final class WalTailFetcher {
     this.heir = heir;
     this.cancelled = cancelled;
     spilled = new SpilledEdits(heir);
-    source = new WalSpanSource(log, heir, spilled);
     bequestsLeft = new AtomicInteger(bequests.size());
     manifest = log.manifest().map(at -> readerOf(at, log, heir));
+    source = new WalSpanSource(log, heir, spilled, this::nanosOfARead);
     bequests.forEach(
         it -> flushedThrough.merge(it.epoch().value(), it.flushedThrough(), Math::min));
     // The sizes of stretches are only estimates, and of entries that may be compressed.
@@ -110,6 +110,10 @@ final class WalTailFetcher {
             at,
             log.survivingRuns(),
             heir.lifetime().environment()::nanos);
+  }
+
+  private long nanosOfARead() {
+    return manifest.map(CheckpointReader::nanosOfARead).orElse(Long.MAX_VALUE);
   }
 
   void start() {

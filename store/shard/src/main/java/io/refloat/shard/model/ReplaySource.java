@@ -1,5 +1,7 @@
 package io.refloat.shard.model;
 
+import static java.util.Collections.emptyIterator;
+
 import java.nio.ByteBuffer;
 import java.util.Iterator;
 import java.util.List;
@@ -33,6 +35,11 @@ public record ReplaySource(
     boolean hasHoles,
     LostRuns lostRuns,
     boolean cleared) {
+  private static final IntFunction<ByteBuffer> ONLY_ONCE =
+      _ -> {
+        throw new UnsupportedOperationException();
+      };
+
   /** One that has lost nothing, and whose tail can be read only once. */
   public ReplaySource(
       Epoch epoch,
@@ -48,11 +55,37 @@ public record ReplaySource(
         runs,
         tail,
         bufferBytes,
-        _ -> {
-          throw new UnsupportedOperationException();
-        },
+        ONLY_ONCE,
         false,
         LostRuns.NONE,
         false);
+  }
+
+  /** One whose tail has yet to come. */
+  public ReplaySource(
+      Epoch epoch,
+      KeyRange range,
+      long flushedThrough,
+      List<CheckpointedRun> runs,
+      boolean hasHoles,
+      boolean cleared) {
+    this(
+        epoch,
+        range,
+        flushedThrough,
+        runs,
+        emptyIterator(),
+        0,
+        ONLY_ONCE,
+        hasHoles,
+        LostRuns.NONE,
+        cleared);
+  }
+
+  /** The same runs, with all that follows them. */
+  public ReplaySource withTail(
+      Iterator<ByteBuffer> edits, long buffers, IntFunction<ByteBuffer> again, LostRuns lost) {
+    return new ReplaySource(
+        epoch, range, flushedThrough, runs, edits, buffers, again, hasHoles, lost, cleared);
   }
 }
