@@ -96,7 +96,7 @@ public final class FileReports {
                     MembershipGrpc.getRecordManifestMethod(),
                     () -> manifest.toBuilder().setGeneration(coordinator.generation()).build(),
                     timeout),
-            List.of())
+            Subject.ANY)
         .getRecorded();
   }
 
@@ -104,7 +104,10 @@ public final class FileReports {
   public boolean record(ClosingCheckpoint closing) throws InterruptedException {
     return !sendUntilAnswered(
             timeout -> record(RecordFilesRequest.newBuilder().setClosing(closing), timeout),
-            closing.getPartsList().stream().map(ClosingCheckpoint.Part::getEpoch).toList())
+            Subject.of(
+                closing.getPartsList(),
+                ClosingCheckpoint.Part::getShardId,
+                ClosingCheckpoint.Part::getEpoch))
         .getRecordedList()
         .contains(false);
   }
@@ -131,7 +134,8 @@ public final class FileReports {
 
   /** Keeps opens that a generation has ordered, for its successor. Never blocks. */
   void opened(List<ShardCommand> opens, long generation) {
-    keep(new Repeat.Call<>(timeout -> record(requestOf(opens), timeout)), List.of(), generation);
+    var subject = new Subject(opens.stream().map(ShardCommand::getShardId).toList(), List.of());
+    keep(new Repeat.Call<>(timeout -> record(requestOf(opens), timeout)), subject, generation);
   }
 
   private static RecordFilesRequest.Builder requestOf(List<ShardCommand> opens) {
@@ -153,13 +157,15 @@ public final class FileReports {
    */
   void closed(ShardCommand close, long generation) {
     var closed = ClosedEpoch.newBuilder().setShardId(close.getShardId()).setEpoch(close.getEpoch());
-    keep(new Repeat.Close(closed.build(), close.getClose().getWithTable()), List.of(), generation);
+    var subject = new Subject(List.of(close.getShardId()), List.of());
+    keep(new Repeat.Close(closed.build(), close.getClose().getWithTable()), subject, generation);
   }
 
   /** Whether that generation has yet to hear again what an earlier one recorded of the epoch. */
   boolean owes(long generation, long epoch) {
     return recent.stream()
-        .anyMatch(it -> it.generation().get() < generation && it.epochs().contains(epoch));
+        .anyMatch(
+            it -> it.generation().get() < generation && it.subject().epochs().contains(epoch));
   }
 
   /** Whether that generation has yet to hear of a close that an earlier one ordered. */
@@ -181,9 +187,9 @@ public final class FileReports {
         timeout);
   }
 
-  private void keep(Repeat repeat, List<Long> epochs, long generation) {
+  private void keep(Repeat repeat, Subject subject, long generation) {
     recent.add(
-        new Recorded(repeat, epochs, lifetime.environment().nanos(), new AtomicLong(generation)));
+        new Recorded(repeat, subject, lifetime.environment().nanos(), new AtomicLong(generation)));
   }
 
   /** Says which generation the heartbeat is for, and whether that has more to hear. */
@@ -253,7 +259,7 @@ public final class FileReports {
     List<FileChange> changes = batch.stream().map(Report::change).toList();
     return sendUntilAnswered(
         callWith(changes),
-        changes.stream().map(FileChange::getEpoch).toList(),
+        Subject.of(changes, FileChange::getShardId, FileChange::getEpoch),
         reply ->
             callWith(
                 IntStream.range(0, changes.size())
@@ -267,14 +273,14 @@ public final class FileReports {
     return timeout -> record(RecordFilesRequest.newBuilder().addAllChanges(changes), timeout);
   }
 
-  private <R> R sendUntilAnswered(Function<Duration, CompletableFuture<R>> call, List<Long> epochs)
+  private <R> R sendUntilAnswered(Function<Duration, CompletableFuture<R>> call, Subject subject)
       throws InterruptedException {
-    return sendUntilAnswered(call, epochs, _ -> call);
+    return sendUntilAnswered(call, subject, _ -> call);
   }
 
   private <R> R sendUntilAnswered(
       Function<Duration, CompletableFuture<R>> call,
-      List<Long> epochs,
+      Subject subject,
       Function<R, Function<Duration, CompletableFuture<R>>> toRepeat)
       throws InterruptedException {
     while (true) {
@@ -283,7 +289,7 @@ public final class FileReports {
         R reply = callUntilAnswered(call, () -> false);
         // A successor's answer counts only once it has heard what came before.
         if (generation == coordinator.generation()) {
-          keep(new Repeat.Call<>(toRepeat.apply(reply)), epochs, generation);
+          keep(new Repeat.Call<>(toRepeat.apply(reply)), subject, generation);
           return reply;
         }
       } catch (ExecutionException e) {
@@ -305,11 +311,16 @@ public final class FileReports {
     return generation;
   }
 
-  /** Stops at a further takeover, since an open would wait for closes that only this one heard. */
+  /**
+   * Stops at a further takeover, since an open would wait for closes that only this one heard. Each
+   * call takes a record's time, and every new report waits for them all. So those of different
+   * shards go side by side, as they do from different servers.
+   */
   private void repeatTo(long generation) throws InterruptedException {
     BooleanSupplier isSucceeded = () -> generation != coordinator.generation();
     var owed = new ArrayDeque<>(recent);
     owed.removeIf(it -> it.generation().get() >= generation);
+    var calls = new CallsByShard(lifetime);
     while (!owed.isEmpty() && !isSucceeded.getAsBoolean()) {
       var sent = new ArrayList<Recorded>();
       var closes = RecordFilesRequest.newBuilder();
@@ -323,21 +334,36 @@ public final class FileReports {
         }
         sent.add(owed.remove());
       }
-      Repeat.Call<?> call = new Repeat.Call<>(timeout -> record(closes, timeout));
-      if (sent.isEmpty() && owed.element().repeat() instanceof Repeat.Call<?> other) {
-        call = other;
+      Repeat.Call<?> call =
+          sent.isEmpty() && owed.element().repeat() instanceof Repeat.Call<?> other
+              ? other
+              : new Repeat.Call<>(timeout -> record(closes, timeout));
+      if (sent.isEmpty()) {
         sent.add(owed.remove());
       }
-      try {
-        callUntilAnswered(call.make(), isSucceeded);
-      } catch (ExecutionException e) {
-        if (isSucceeded.getAsBoolean()) {
-          return;
-        }
-        log.warn("The new coordinator refuses a report that was recorded: {}", e.getMessage());
-      }
-      sent.forEach(it -> it.generation().set(generation));
+      calls.add(
+          sent.stream().flatMap(it -> it.subject().shards().stream()).toList(),
+          () -> {
+            if (!isSucceeded.getAsBoolean() && repeat(call, isSucceeded)) {
+              sent.forEach(it -> it.generation().set(generation));
+            }
+          });
     }
+    calls.awaitAll();
+  }
+
+  /** False if it is no longer owed to that generation. */
+  private boolean repeat(Repeat.Call<?> call, BooleanSupplier isSucceeded)
+      throws InterruptedException {
+    try {
+      callUntilAnswered(call.make(), isSucceeded);
+    } catch (ExecutionException e) {
+      if (isSucceeded.getAsBoolean()) {
+        return false;
+      }
+      log.warn("The new coordinator refuses a report that was recorded: {}", e.getMessage());
+    }
+    return true;
   }
 
   /** Throws only if the coordinator finds the request invalid, or no answer is wanted any more. */
@@ -361,11 +387,23 @@ public final class FileReports {
     }
   }
 
-  private record Recorded(Repeat repeat, List<Long> epochs, long nanos, AtomicLong generation) {
+  /**
+   * @param shards empty if it may concern any
+   * @param epochs those whose files or edits it reports
+   */
+  private record Subject(List<Long> shards, List<Long> epochs) {
+    static final Subject ANY = new Subject(List.of(), List.of());
+
+    static <T> Subject of(List<T> parts, Function<T, Long> shard, Function<T, Long> epoch) {
+      return new Subject(parts.stream().map(shard).toList(), parts.stream().map(epoch).toList());
+    }
+  }
+
+  private record Recorded(Repeat repeat, Subject subject, long nanos, AtomicLong generation) {
     boolean concernsAnyOf(Set<Long> wanted) {
       return repeat instanceof Repeat.Close(var close, _)
           ? wanted.contains(close.getEpoch())
-          : epochs.stream().anyMatch(wanted::contains);
+          : subject.epochs().stream().anyMatch(wanted::contains);
     }
   }
 

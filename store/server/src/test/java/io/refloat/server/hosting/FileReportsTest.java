@@ -1,5 +1,6 @@
 package io.refloat.server.hosting;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -36,12 +37,7 @@ class FileReportsTest {
         simulation -> {
           SimulatedNode first = startCoordinator(simulation, 1);
           SimulatedNode server = simulation.node("server");
-          var reports =
-              new FileReports(
-                  1,
-                  new ActiveCoordinator(List.of(COORDINATOR), server.network(), server),
-                  Timeouts.DEFAULT.forARecord(),
-                  new Lifetime("server", server));
+          FileReports reports = reportsOf(server);
           report(reports, 1);
           report(reports, CLOSED);
           simulation.driver().sleep(ofSeconds(1));
@@ -55,6 +51,42 @@ class FileReportsTest {
 
           assertThat(heard).containsOnly(1L, 3L);
         });
+  }
+
+  /** A server that is being emptied owes a successor three reports for each of its last moves. */
+  @Test
+  void theRepeatsOfDifferentShardsGoSideBySideAndThoseOfOneInOrder() {
+    Simulation.run(
+        1,
+        simulation -> {
+          SimulatedNode first = startCoordinator(simulation, 1);
+          FileReports reports = reportsOf(simulation.node("server"));
+          for (long epoch = 100; epoch < 160; epoch++) {
+            var change = FileChange.newBuilder().setShardId(epoch / 3).setEpoch(epoch).build();
+            reports.report(change, _ -> {});
+            simulation.driver().sleep(ofMillis(100));
+          }
+
+          first.kill();
+          heard.clear();
+          startCoordinator(simulation, 2);
+          simulation.links().delay(COORDINATOR.host(), ofMillis(50));
+          report(reports, 3);
+          simulation.driver().sleep(ofMillis(1_500));
+
+          assertThat(heard).hasSizeGreaterThan(60).endsWith(3L);
+          for (long epoch = 102; epoch < 159; epoch += 3) {
+            assertThat(heard).containsSubsequence(epoch, epoch + 1, epoch + 2);
+          }
+        });
+  }
+
+  private static FileReports reportsOf(SimulatedNode server) {
+    return new FileReports(
+        1,
+        new ActiveCoordinator(List.of(COORDINATOR), server.network(), server),
+        Timeouts.DEFAULT.forARecord(),
+        new Lifetime("server", server));
   }
 
   private static void report(FileReports reports, long epoch) {
