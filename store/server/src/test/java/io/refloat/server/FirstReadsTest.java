@@ -74,6 +74,24 @@ class FirstReadsTest {
         });
   }
 
+  @Test
+  void aSmallRunAddsOneRead() {
+    run(
+        (bed, owner, shard) -> {
+          for (int run = 0; run < 5; run++) {
+            write(bed, owner, shard, "run" + run, 15);
+            awaitNoTail(bed, owner);
+          }
+
+          Cost cost = inherit(bed, owner, shard);
+
+          assertThat(cost.reads)
+              .as("the manifest, the outlines and the runs")
+              .filteredOn(it -> it.startsWith(StorageLayout.AHEAD_FILES))
+              .hasSize(2 + 5);
+        });
+  }
+
   /** A get of a row that no file has brings their indexes there, and no block of cells. */
   @Test
   void aShortScanNeedsOneRoundTripForBlocksWhereverItBegins() {

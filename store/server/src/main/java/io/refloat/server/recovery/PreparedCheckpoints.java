@@ -81,7 +81,7 @@ public final class PreparedCheckpoints {
             outlines.add(prepared.reader.prepareOutlines(epoch, threads));
           }
           for (CheckpointedRun run : prepared.reader.runsOf(epoch, flushed)) {
-            if (hold(prepared, run.outline().tailBytes())) {
+            if (hold(prepared, run.outline().bytesToReadAhead())) {
               prepared.reader.prepare(run, threads);
             }
           }

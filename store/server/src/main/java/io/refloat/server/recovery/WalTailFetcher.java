@@ -153,7 +153,7 @@ final class WalTailFetcher {
   List<CheckpointedRun> runsOf(UnflushedEdits bequest) {
     List<CheckpointedRun> runs =
         manifest.map(it -> it.runsOf(bequest.epoch(), bequest.flushedThrough())).orElse(List.of());
-    long wanted = runs.stream().mapToLong(run -> run.outline().tailBytes()).sum();
+    long wanted = runs.stream().mapToLong(run -> run.outline().bytesToReadAhead()).sum();
     if (!heir.memory().holdAll(wanted)) {
       return runs;
     }

@@ -1,5 +1,7 @@
 package io.refloat.shard.file;
 
+import static java.util.Objects.requireNonNull;
+
 import io.refloat.shard.cells.CellBounds;
 import io.refloat.shard.cells.CellCursor;
 import io.refloat.shard.cells.CellDemand;
@@ -84,7 +86,7 @@ public final class SortedFile {
   /**
    * Reads nothing but {@code end}, which {@link SortedFileWriter#tailBytes} measured, and keeps the
    * indexes and the filter in there. In a file of one section, a get then reads only its block of
-   * cells.
+   * cells. If {@code end} is all of the file, those blocks go into the cache.
    */
   public static Opened openHoldingTail(
       FileBytes reader, BlockCache cache, FileRef ref, ByteBuffer end) {
@@ -100,6 +102,9 @@ public final class SortedFile {
           && section.extent().offset() >= tailStart) {
         file.hold(section.extent(), tail);
         file.hold(section.filter(), tail);
+        if (tailStart == 0) {
+          file.cacheCellsOf(section, tail);
+        }
       }
     }
     return new Opened(file, file.readCheckpoint(tail));
@@ -107,6 +112,17 @@ public final class SortedFile {
 
   private void hold(BlockHandle extent, ReadAhead source) {
     held = held.plus(extent, load(extent, source));
+  }
+
+  private void cacheCellsOf(IndexEntry.Section section, ReadAhead source) {
+    var index = new RowBlockCursor(requireNonNull(held.at(section.extent())));
+    for (StoredCell entry = index.next(); entry != null; entry = index.next()) {
+      BlockHandle extent = IndexEntry.of(entry).extent();
+      byte[] block = FileOutline.unpackIfSound(ref.path(), extent, source);
+      if (block != null) {
+        cache.put(ref.path(), extent, block);
+      }
+    }
   }
 
   /** Leaves what it holds to the cache. Only before any other thread has seen the file. */

@@ -10,7 +10,7 @@ import java.util.function.Supplier;
  * A run that an earlier owner wrote, from {@code offset} on, into a file that many share. The file
  * must last until a {@code FileChange} says that the inheritance is flushed.
  *
- * @param tail the read of its last {@link RunOutline#tailBytes}, which the opening finishes
+ * @param tail the read of its last {@link RunOutline#tailBytes} or more, which the opening finishes
  */
 public record CheckpointedRun(
     RunOutline outline, StoragePath path, FileReader file, long offset, Supplier<ByteBuffer> tail) {
@@ -28,10 +28,13 @@ public record CheckpointedRun(
     return new CheckpointedRun(outline, path, file, offset, begun);
   }
 
-  /** The same in any storage, for which it may take one of the {@code threads}. */
+  /**
+   * The same with {@link RunOutline#bytesToReadAhead} and in any storage, for which it may take one
+   * of the {@code threads}.
+   */
   public CheckpointedRun prefetched(Executor threads) {
-    Supplier<ByteBuffer> begun =
-        file.beginRead(tailStart(outline, offset), outline.tailBytes(), threads);
+    int count = outline.bytesToReadAhead();
+    Supplier<ByteBuffer> begun = file.beginRead(offset + outline.bytes() - count, count, threads);
     return new CheckpointedRun(outline, path, file, offset, begun);
   }
 
