@@ -75,6 +75,43 @@ class FirstReadsTest {
   }
 
   @Test
+  void aSmallRunAddsOneRead() {
+    run(
+        (bed, owner, shard) -> {
+          for (int run = 0; run < 5; run++) {
+            write(bed, owner, shard, "run" + run, 15);
+            awaitNoTail(bed, owner);
+          }
+
+          Cost cost = inherit(bed, owner, shard);
+
+          assertThat(cost.reads)
+              .as("the manifest, the outlines and the runs")
+              .filteredOn(it -> it.startsWith(StorageLayout.AHEAD_FILES))
+              .hasSize(2 + 5);
+        });
+  }
+
+  /** A get of a row that no file has brings their indexes there, and no block of cells. */
+  @Test
+  void aShortScanNeedsOneRoundTripForBlocksWhereverItBegins() {
+    run(
+        (bed, owner, shard) -> {
+          TestServer heir = bed.server("heir");
+          inherit(bed, owner, shard, heir);
+          for (int row = 2000; row < 7900; row += 151) {
+            var _ = heir.read(shard, row + "absent");
+            long start = heir.node().nanos();
+
+            var page = heir.send(DataGrpc.getScanMethod(), tenRowsFrom(shard, "" + row)).join();
+
+            assertThat(page.getRowsList()).hasSize(10);
+            assertThat(heir.node().since(start).dividedBy(ROUND_TRIP)).as("from %d", row).isOne();
+          }
+        });
+  }
+
+  @Test
   void aCommandThatOvertakesThePreparationReadsNoFileEither() {
     run(
         (bed, owner, shard) -> {
