@@ -11,20 +11,24 @@ import java.time.Duration;
  * one round of clocks and one append.
  *
  * <p>The port takes them in at most once in each period. So the first write after a lull does not
- * wait, and an idle server never wakes for a beat. Used by one thread.
+ * wait, and an idle server never wakes for a beat. While processors are short the period stretches,
+ * since work that comes in larger batches takes less of them, and requests wait longer for a
+ * processor than for the beat. One thread keeps it, and any may ask for its period.
  */
 public final class Beat {
   public static final Duration USUAL = Duration.ofMillis(10);
   public static final Duration LONGEST = Duration.ofMillis(60);
 
+  private static final int MOST_STRETCH = 3;
+
   private final Environment environment;
-  private final long periodNanos;
+  private final Duration usual;
   private long nextNanos;
 
   /** With a period of zero, nothing ever waits. */
   public Beat(Duration period, Environment environment) {
     this.environment = environment;
-    periodNanos = period.toNanos();
+    usual = period;
     nextNanos = environment.nanos();
   }
 
@@ -34,7 +38,17 @@ public final class Beat {
   }
 
   public boolean isKept() {
-    return periodNanos > 0;
+    return !usual.isZero();
+  }
+
+  public boolean isStretched() {
+    return periodNanos() > usual.toNanos();
+  }
+
+  /** As it is just now. */
+  public long periodNanos() {
+    long stretched = environment.stretched(usual, MOST_STRETCH).toNanos();
+    return Math.min(stretched, Math.max(LONGEST.toNanos(), usual.toNanos()));
   }
 
   /** Zero if what has arrived may be taken in now. */
@@ -46,7 +60,8 @@ public final class Beat {
   public void struck(long beganNanos) {
     long late = beganNanos - nextNanos;
     if (isKept() && late >= 0) {
-      nextNanos = beganNanos - late % periodNanos + periodNanos;
+      long period = periodNanos();
+      nextNanos = beganNanos - late % period + period;
     }
   }
 }

@@ -176,6 +176,7 @@ final class ScriptedCluster {
     final long incarnation;
     final SimulatedNode node;
     final List<WriteRequest> requests = new ArrayList<>();
+    final List<ReadRequest> reads = new ArrayList<>();
     Function<Change, Outcome> onChange = _ -> Outcome.getDefaultInstance();
     int creditBytes;
     int clusterVersion;
@@ -226,6 +227,7 @@ final class ScriptedCluster {
     }
 
     private ReadReply read(ReadRequest request) {
+      reads.add(request);
       return ReadReply.newBuilder()
           .addAllResults(request.getGetsList().stream().map(onGet).toList())
           .build();

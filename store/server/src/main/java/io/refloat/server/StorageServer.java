@@ -49,7 +49,8 @@ public final class StorageServer implements AutoCloseable {
     ServerMetrics.register(process, incarnations);
     witnesses = process.witnesses();
     scheduler = process.scheduler();
-    var routes = new Routes().keep(new Beat(settings.gather(), environment));
+    var beat = new Beat(settings.gather(), environment);
+    var routes = new Routes().keep(beat);
     var time =
         new TimeChecks(process.clock(), witnesses, environment.machine(), settings.timeouts());
     var slowLog =
@@ -64,6 +65,7 @@ public final class StorageServer implements AutoCloseable {
             environment,
             process.counters(),
             slowLog,
+            beat,
             process.network())
         .addTo(routes, settings.arrivingBytes());
     new Examinee(scheduler, environment).addTo(routes);

@@ -176,7 +176,9 @@ final class OutstandingRequests {
         environment.machine(),
         environment.wallMicros(),
         tally.finishedBelow,
-        call.isPatient(),
+        call.attempts().get(0).request.kind == RequestKind.WRITE
+            ? call.isPatient()
+            : !loops.areLikely(environment.nanos()),
         call.takeOffered(),
         environment.nanos(),
         timeout,

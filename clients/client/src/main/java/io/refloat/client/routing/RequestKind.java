@@ -97,12 +97,14 @@ enum RequestKind {
       Origin.Builder origin = client.toBuilder().setOffered(offered);
       origin.setOnBehalfOf(attempts.get(0).request.laneKey.behalf());
       boolean isBulk = true;
+      boolean hasPatientReads = isPatient && attempts.get(0).request.kind != WRITE;
       for (Attempt attempt : attempts) {
         isBulk &= attempt.request.manner == Manner.BULK;
+        hasPatientReads &= attempt.request.manner == Manner.PATIENT;
         long millis = TimeUnit.NANOSECONDS.toMillis(nowNanos - attempt.request.admittedNanos);
         origin.addWaited(attempt.troubles.hasDetoured() ? 0 : Ints.saturatedCast(1 + millis));
       }
-      return origin.setBulk(isBulk);
+      return origin.setBulk(isBulk).setPatientReads(hasPatientReads);
     }
 
     int microsSince(long nanos) {

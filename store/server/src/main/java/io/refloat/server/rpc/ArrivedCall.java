@@ -30,6 +30,15 @@ record ArrivedCall<Q extends Message, A, R>(
   /** A field that this build does not know is kept as several objects, however short it is. */
   private static final int HEAP_PER_UNKNOWN_BYTE = 64;
 
+  private static final int MOST_UNCOUNTED_WIRE_BYTES = 1 << 10;
+
+  /** Whether it is small and quick enough to be kept for a moment before it is admitted. */
+  boolean mayWaitUncounted() {
+    return !isHeld
+        && operations.isSmall()
+        && request.getSerializedSize() <= MOST_UNCOUNTED_WIRE_BYTES;
+  }
+
   /** What it takes until it is answered. */
   long heapBytes() {
     return (long) HEAP_PER_WIRE_BYTE * request.getSerializedSize()

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.refloat.environment.Environment;
 import io.refloat.environment.VersionGate;
+import io.refloat.protocol.Beat;
 import io.refloat.protocol.Callers;
 import io.refloat.protocol.Limits;
 import io.refloat.protocol.Network;
@@ -57,6 +58,7 @@ public final class DataService {
   private final VersionGate version;
   private final EqualAlarms holds;
   private final WriteMerger merger;
+  private final ReadGatherer gatherer;
   private final Tickets<WriteReply> writeTickets = new Tickets<>();
   private final Tickets<ReadReply> readTickets = new Tickets<>();
   private final Tickets<ScanReply> scanTickets = new Tickets<>();
@@ -138,10 +140,12 @@ public final class DataService {
       Environment environment,
       ServerCounters counters,
       SlowRequestLog slowLog,
+      Beat beat,
       Network network) {
     this.slowLog = slowLog;
     version = network.version();
-    merger = new WriteMerger(network.afterTurn(environment), this::admitMerged);
+    gatherer = new ReadGatherer(beat, environment, network);
+    merger = new WriteMerger(network.afterTurn(environment), this::admitMerged, gatherer::onBeat);
     this.current = current;
     this.time = time;
     this.scheduler = scheduler;
@@ -174,10 +178,11 @@ public final class DataService {
         reply = completedFuture(desk.writes().refuseAsHeldUp(request));
       } else {
         var call = arrived(request, desk, changes, tickets);
-        if (merger.tryAdd(desk, callerOf(request.getOrigin()), call)) {
+        Caller caller = callerOf(request.getOrigin());
+        if (merger.tryAdd(desk, caller, call)) {
           return call.reply();
         }
-        reply = admit(call, WorkKind.WRITE, request.getOrigin(), desk);
+        reply = admit(call, WorkKind.WRITE, caller, request.getOrigin(), desk);
       }
     }
     reply.thenAccept(tally::count);
@@ -194,8 +199,9 @@ public final class DataService {
       reply = completedFuture(ReadHandler.refuse(request, RequestRefusals.NOT_HERE));
     } else {
       var tickets = request.getAcceptsParts() ? readTickets : null;
-      var call = arrived(request, desk, desk.reads().of(request), tickets);
-      reply = admit(call, WorkKind.GET, request.getOrigin(), desk);
+      var reads = desk.reads().of(request, gatherer.wants(request.getOrigin()));
+      var call = arrived(request, desk, reads, tickets);
+      reply = admitRead(call, WorkKind.GET, request.getOrigin(), desk);
     }
     reply.thenAccept(tally::count);
     return reply;
@@ -210,8 +216,9 @@ public final class DataService {
       reply = completedFuture(ReadHandler.refuse(RequestRefusals.NOT_HERE));
     } else {
       var tickets = request.getAcceptsParts() ? scanTickets : null;
-      var call = arrived(request, desk, desk.reads().of(request), tickets);
-      reply = admit(call, WorkKind.SCAN, request.getOrigin(), desk);
+      var reads = desk.reads().of(request, gatherer.wants(request.getOrigin()));
+      var call = arrived(request, desk, reads, tickets);
+      reply = admitRead(call, WorkKind.SCAN, request.getOrigin(), desk);
     }
     reply.thenAccept(tally::count);
     return reply;
@@ -238,20 +245,38 @@ public final class DataService {
         new TrackedReply<>());
   }
 
-  private <A, R> CompletableFuture<R> admit(
+  private <A, R> CompletableFuture<R> admitRead(
       ArrivedCall<?, A, R> call, WorkKind kind, Origin origin, Desk desk) {
+    Caller caller = callerOf(origin);
+    if (!call.operations().isPatient() || !call.mayWaitUncounted()) {
+      return admit(call, kind, caller, origin, desk);
+    }
+    gatherer.add(
+        () -> {
+          try {
+            var _ = admit(call, kind, caller, origin, desk);
+          } catch (RuntimeException e) {
+            call.reply().completeExceptionally(e);
+          }
+        });
+    return call.reply();
+  }
+
+  private <A, R> CompletableFuture<R> admit(
+      ArrivedCall<?, A, R> call, WorkKind kind, Caller caller, Origin origin, Desk desk) {
     RowOperations<A, R> operations = call.operations();
     Admission admission =
         scheduler.admit(
             new Admission.Call(
-                callerOf(origin),
+                caller,
                 kind,
                 origin,
                 new ItemsAtDesk(desk, operations),
                 call.request().getSerializedSize(),
                 call.heapBytes()));
     if (!admission.isGranted()) {
-      return completedFuture(refuseAll(operations, admission, 0));
+      call.reply().handOver(refuseAll(operations, admission, 0));
+      return call.reply();
     }
     Runnable endTurn = Callers.keepTurn();
     Runnable release =

@@ -72,19 +72,20 @@ public final class ReadHandler {
     this.fenceCheck = fenceCheck;
   }
 
-  RowOperations<Got, ReadReply> of(ReadRequest request) {
+  RowOperations<Got, ReadReply> of(ReadRequest request, boolean isPatient) {
     return new Gets(
         request.getGetsList(),
         new FamilyNews(request.getLearnsFamilies()),
-        access.of(request.getOrigin()));
+        access.of(request.getOrigin()),
+        isPatient);
   }
 
-  RowOperations<ScanReply, ScanReply> of(ScanRequest request) {
+  RowOperations<ScanReply, ScanReply> of(ScanRequest request, boolean isPatient) {
     if (!request.hasOrigin() && access.needsOrigin()) {
-      return new ScanPage(request, null);
+      return new ScanPage(request, null, isPatient);
     }
     return new ScanPage(
-        request, request.hasOrigin() ? access.of(request.getOrigin()) : access.ofPeer());
+        request, request.hasOrigin() ? access.of(request.getOrigin()) : access.ofPeer(), isPatient);
   }
 
   /** An answer that leaves out expired cells, and may be given once their horizon is durable. */
@@ -218,6 +219,16 @@ public final class ReadHandler {
     private final AtomicLong examined = new AtomicLong();
     private final AtomicLong returned = new AtomicLong();
     private volatile @Nullable CompletableFuture<Boolean> confirmedAhead;
+    private final boolean isPatient;
+
+    ConfirmedReads(boolean isPatient) {
+      this.isPatient = isPatient;
+    }
+
+    @Override
+    public boolean isPatient() {
+      return isPatient;
+    }
 
     Supplier<A> begun(A answer, ReadScope scope) {
       examined.addAndGet(scope.cellsExamined());
@@ -289,7 +300,8 @@ public final class ReadHandler {
     private final Rights rights;
     private final RepeatedGets repeated;
 
-    Gets(List<Get> gets, FamilyNews news, Rights rights) {
+    Gets(List<Get> gets, FamilyNews news, Rights rights, boolean isPatient) {
+      super(isPatient);
       repeated = new RepeatedGets(gets.size());
       this.rights = rights;
       this.news = news;
@@ -365,7 +377,8 @@ public final class ReadHandler {
     /** Null if it is not known for whom it is. */
     private final @Nullable Rights rights;
 
-    ScanPage(ScanRequest request, @Nullable Rights rights) {
+    ScanPage(ScanRequest request, @Nullable Rights rights, boolean isPatient) {
+      super(isPatient);
       this.rights = rights;
       this.request = request;
     }

@@ -47,7 +47,7 @@ interface RowItems<A> {
     return count() <= MOST_IN_A_SMALL_CALL && count() + parts() <= MOST_IN_A_SMALL_CALL;
   }
 
-  /** Whether it has come on a beat, with the many others that it is to share an append with. */
+  /** Whether it comes on a beat, with many others that share its append or its confirmation. */
   default boolean isPatient() {
     return false;
   }

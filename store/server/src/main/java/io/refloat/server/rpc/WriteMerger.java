@@ -61,13 +61,15 @@ final class WriteMerger {
 
   private final Executor afterTurn;
   private final BiConsumer<Kind, MergedWrites> admit;
+  private final Runnable afterBeat;
   private final Runnable admitAll = this::admitAll;
 
   // Guarded by this.
   private final Map<Kind, MergedWrites> filling = new HashMap<>();
   private List<Batch> inOrder = new ArrayList<>();
 
-  WriteMerger(Executor afterTurn, BiConsumer<Kind, MergedWrites> admit) {
+  WriteMerger(Executor afterTurn, BiConsumer<Kind, MergedWrites> admit, Runnable afterBeat) {
+    this.afterBeat = afterBeat;
     this.afterTurn = afterTurn;
     this.admit = admit;
   }
@@ -147,5 +149,6 @@ final class WriteMerger {
         batch.writes.members.forEach(member -> member.call.reply().completeExceptionally(e));
       }
     }
+    afterBeat.run();
   }
 }

@@ -42,6 +42,7 @@ final class ServerCommand extends NodeCommand {
       paramLabel = "N",
       description =
           "The longest that small writes wait to share an append, if no caller is blocked on them."
+              + " It stretches up to three times while processors are short."
               + " More saves processor time in servers and file nodes. From 0 to 60. Default: 10.")
   private long gatherMillis = Beat.USUAL.toMillis();
 
