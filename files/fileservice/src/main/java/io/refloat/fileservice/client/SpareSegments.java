@@ -188,13 +188,28 @@ final class SpareSegments {
   }
 
   private Optional<Need> lackingRefuge(Stream<FileNodeInfo> from) {
-    return from.flatMap(node -> escapeFrom(node).stream())
+    return from.filter(node -> !hasRefugeFarFrom(node))
+        .flatMap(node -> escapeFrom(node).stream())
         .filter(
             allowed ->
                 refuges.stream()
                     .noneMatch(refuge -> refuge.segment.nodes().stream().allMatch(allowed)))
         .findFirst()
         .map(allowed -> new Need(false, allowed));
+  }
+
+  /**
+   * Such a one does for any {@linkplain #escapeFrom escape}. To choose that means a look at every
+   * node of the cluster, while the log's writer waits for this lock.
+   */
+  private boolean hasRefugeFarFrom(FileNodeInfo node) {
+    boolean hasZones = nodes.topology().zones() > 1;
+    Predicate<FileNodeInfo> isNear =
+        other ->
+            other.name().equals(node.name())
+                || other.rack().equals(node.rack())
+                || (hasZones && areInOneZone(node, other));
+    return refuges.stream().anyMatch(it -> count(it.segment, isNear) == 0);
   }
 
   synchronized void add(Need need, OpenSegment spare) {

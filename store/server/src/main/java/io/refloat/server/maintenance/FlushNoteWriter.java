@@ -65,7 +65,8 @@ public final class FlushNoteWriter {
       long before = environment.nanos();
       environment.sleep(environment.untilRound(interval));
       try {
-        if (trackers().anyMatch(it -> it.hasUnnotedReports(before) && nearsLimit(it))) {
+        if (host.reports().areUnanswered()
+            && trackers().anyMatch(it -> it.hasUnnotedReports(before) && nearsLimit(it))) {
           write();
         } else if (lastDeleted < lastBegun && trackers().noneMatch(FlushTracker::dependsOnNote)) {
           deleteThrough(lastBegun);

@@ -133,7 +133,8 @@ public final class MaintenanceScheduler {
         "file-references", () -> host.references().follow(shards, lifetime.environment()));
     lifetime.startDedicated(
         "run-keeper",
-        new MemtableCompactor(thresholds, shards, lifetime.environment())::keepUntilInterrupted);
+        new MemtableCompactor(thresholds, shards, host.log(), lifetime.environment())
+            ::keepUntilInterrupted);
   }
 
   /**

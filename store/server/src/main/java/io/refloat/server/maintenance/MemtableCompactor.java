@@ -3,6 +3,7 @@ package io.refloat.server.maintenance;
 import io.refloat.environment.Environment;
 import io.refloat.server.hosting.HostedShard;
 import io.refloat.server.hosting.HostedShards;
+import io.refloat.server.wal.WriteAheadLog;
 import io.refloat.shard.Shard;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
@@ -12,7 +13,14 @@ import java.util.concurrent.CancellationException;
  * it: when it falls behind, tables are larger and each merge takes more runs.
  */
 final class MemtableCompactor {
-  private static final Duration LOOK_EVERY = Duration.ofMillis(100);
+  private static final Duration TICK = Duration.ofMillis(100);
+
+  /**
+   * A look at hundreds of shards is dear, so it is taken on a tick only while the log grows fast.
+   */
+  private static final int MOST_TICKS_BETWEEN_LOOKS = 5;
+
+  private static final int LOOKS_FOR_A_FULL_TABLE = 32;
 
   /**
    * A run takes less heap than a live table. But every seal brings a merge nearer, and what is
@@ -24,9 +32,12 @@ final class MemtableCompactor {
 
   private final long liveTableBytes;
   private final HostedShards shards;
+  private final WriteAheadLog log;
   private final Environment environment;
 
-  MemtableCompactor(FlushThresholds thresholds, HostedShards shards, Environment environment) {
+  MemtableCompactor(
+      FlushThresholds thresholds, HostedShards shards, WriteAheadLog log, Environment environment) {
+    this.log = log;
     this.liveTableBytes =
         Math.clamp(thresholds.memoryBytes() / 8, SMALLEST_SEAL_BYTES, LARGEST_LIVE_TABLE_BYTES);
     this.shards = shards;
@@ -35,13 +46,17 @@ final class MemtableCompactor {
 
   void keepUntilInterrupted() throws InterruptedException {
     while (true) {
+      long dueOffset = log.end().offset() + liveTableBytes / LOOKS_FOR_A_FULL_TABLE;
       for (HostedShard hosted : shards.all()) {
         Shard shard = hosted.serving();
         if (shard != null && !hosted.isLeaving()) {
           keep(hosted, shard);
         }
       }
-      environment.sleep(environment.stretched(LOOK_EVERY, 3));
+      int ticks = 0;
+      do {
+        environment.sleep(environment.stretched(TICK, 3));
+      } while (++ticks < MOST_TICKS_BETWEEN_LOOKS && log.end().offset() < dueOffset);
     }
   }
 
