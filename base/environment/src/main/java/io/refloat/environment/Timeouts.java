@@ -50,9 +50,14 @@ public record Timeouts(
     return new Timeouts(limit, takeover, stall, call, open, lag);
   }
 
+  /** For what is asked with every append: {@link Duration#dividedBy} goes through BigDecimal. */
+  private static Duration part(Duration whole, int divisor) {
+    return Duration.ofNanos(whole.toNanos() / divisor);
+  }
+
   /** How often a server says that it lives. */
   public Duration heartbeat() {
-    return silence.dividedBy(8);
+    return part(silence, 8);
   }
 
   /** How often coordinators probe each rack. One that misses five rounds counts as lost. */
@@ -62,7 +67,7 @@ public record Timeouts(
 
   /** A sign of life or an append that has kept us waiting this long is late, and gives no work. */
   public Duration late() {
-    return silence.dividedBy(2);
+    return part(silence, 2);
   }
 
   /** The most time that stragglers get after a trouble which most nodes had. */
@@ -125,7 +130,7 @@ public record Timeouts(
 
   /** How often a writer looks whether a copy lags. */
   public Duration lagCheck() {
-    return lag.dividedBy(10);
+    return part(lag, 10);
   }
 
   /**

@@ -29,7 +29,13 @@ public final class VersionGate {
 
   /** The same, or else the oldest at which this build runs. */
   public ClusterVersion activeAtLeast() {
-    return active().orElse(supported.oldest());
+    int number = active.get();
+    return number == UNKNOWN ? supported.oldest() : new ClusterVersion(number);
+  }
+
+  /** Differs from all earlier results once the active version has been learned, or has risen. */
+  public int mark() {
+    return active.get();
   }
 
   /** Whether this process may write or send {@code feature}. */

@@ -3,6 +3,7 @@ package io.refloat.protocol;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Where a node listens. Port 0 asks for any free port. */
 public record Address(String host, int port) {
@@ -39,5 +40,16 @@ public record Address(String host, int port) {
   @Override
   public String toString() {
     return host + ":" + port;
+  }
+
+  /** Spelled out, since each request asks, and the quick compiler makes a record's own slow. */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Address it && port == it.port && host.equals(it.host);
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * host.hashCode() + port;
   }
 }

@@ -1,5 +1,6 @@
 package io.refloat.protocol;
 
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.Attributes;
@@ -54,6 +55,11 @@ final class CallFrames extends Http2FrameListenerDecorator implements DirectSock
   /** Of frames that other threads have left for the connection's own. */
   private static final int MOST_QUEUED_BYTES = 256 << 10;
 
+  /** Each answer that joins them copies those before it. */
+  private static final int MOST_GATHERED_BYTES = 1 << 10;
+
+  private static final byte[] NOTHING = {};
+
   /** One end of a stream. */
   interface Receiver {
     /** Called on the connection's thread. */
@@ -73,6 +79,13 @@ final class CallFrames extends Http2FrameListenerDecorator implements DirectSock
   // Used only on the connection's thread.
   private @Nullable ChannelHandlerContext context;
   private boolean isFlushDue;
+
+  /**
+   * A port's answers of this turn, which are to share a system call and need no buffer of Netty's.
+   */
+  private byte[] gathered = NOTHING;
+
+  private boolean isUnflushed;
   private boolean hasOpenedSocket;
   private @Nullable ByteString begun;
 
@@ -173,7 +186,13 @@ final class CallFrames extends Http2FrameListenerDecorator implements DirectSock
 
   /** For the end of a stream, which would otherwise overtake its last frames. */
   void afterSending(Runnable action) {
-    channel.eventLoop().execute(action);
+    channel
+        .eventLoop()
+        .execute(
+            () -> {
+              flush();
+              action.run();
+            });
   }
 
   @Override
@@ -226,6 +245,17 @@ final class CallFrames extends Http2FrameListenerDecorator implements DirectSock
   }
 
   private void write(byte[] frames, boolean atOnce) {
+    byte[] all = gathered.length == 0 ? frames : Bytes.concat(gathered, frames);
+    if (serves && !atOnce && all.length <= MOST_GATHERED_BYTES && socket.canSend(all.length)) {
+      gathered = all;
+      flushAfterTurn();
+    } else {
+      gathered = NOTHING;
+      pass(all, atOnce);
+    }
+  }
+
+  private void pass(byte[] frames, boolean atOnce) {
     if (atOnce && socket.canSend(frames.length)) {
       socket.send(frames);
       return;
@@ -242,9 +272,16 @@ final class CallFrames extends Http2FrameListenerDecorator implements DirectSock
     }
     if (atOnce || channel.bytesBeforeUnwritable() <= 2 * MOST_BYTES) {
       context.flush();
-    } else if (!isFlushDue) {
+    } else {
+      isUnflushed = true;
+      flushAfterTurn();
+    }
+  }
+
+  private void flushAfterTurn() {
+    if (!isFlushDue) {
       isFlushDue = true;
-      afterSending(flush);
+      channel.eventLoop().execute(flush);
     }
   }
 
@@ -268,7 +305,11 @@ final class CallFrames extends Http2FrameListenerDecorator implements DirectSock
 
   private void flush() {
     isFlushDue = false;
-    if (context != null) {
+    if (gathered.length > 0) {
+      write(NOTHING, true);
+    }
+    if (isUnflushed && context != null) {
+      isUnflushed = false;
       context.flush();
     }
   }

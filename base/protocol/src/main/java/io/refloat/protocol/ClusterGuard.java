@@ -14,10 +14,8 @@ import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.Status;
-import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.VersionGate;
 import io.refloat.protocol.greeting.LaneGreeting;
-import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -138,9 +136,8 @@ final class ClusterGuard implements ServerInterceptor {
   private BooleanSupplier unchangedFromNow() {
     long cluster = binding.id();
     boolean closed = closedUntilBound;
-    Optional<ClusterVersion> active = version.active();
-    return () ->
-        cluster == binding.id() && closed == closedUntilBound && active.equals(version.active());
+    int mark = version.mark();
+    return () -> cluster == binding.id() && closed == closedUntilBound && mark == version.mark();
   }
 
   /** For the channel to {@code peer}. */

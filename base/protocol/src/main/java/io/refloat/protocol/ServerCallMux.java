@@ -173,7 +173,7 @@ final class ServerCallMux<Q, R> extends ServerCall.Listener<Screened<Asked>>
       }
       ByteString bytes;
       try {
-        bytes = CallStreams.encode(Objects.requireNonNull(reply));
+        bytes = TrackedReply.encode(answered, Objects.requireNonNull(reply));
       } catch (RuntimeException e) {
         sendOnStream(refusalFor(e), null);
         return false;

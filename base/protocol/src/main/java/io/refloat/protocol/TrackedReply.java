@@ -1,6 +1,8 @@
 package io.refloat.protocol;
 
+import com.google.protobuf.ByteString;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A reply whose handler wants to know when it has left this process. Until then it takes memory,
@@ -11,6 +13,9 @@ public final class TrackedReply<R> extends CompletableFuture<R> {
 
   private volatile boolean isHandedOver;
 
+  /** Set before it completes. */
+  private @Nullable ByteString encoded;
+
   /** Whether its handler counts its memory until it has been sent. */
   static boolean isCounted(CompletableFuture<?> reply) {
     return reply instanceof TrackedReply<?> tracked && !tracked.isHandedOver;
@@ -20,6 +25,18 @@ public final class TrackedReply<R> extends CompletableFuture<R> {
   public void handOver(R reply) {
     isHandedOver = true;
     complete(reply);
+  }
+
+  /** The same for a reply that several calls share, and so is encoded once. */
+  public void handOver(R reply, ByteString encoded) {
+    this.encoded = encoded;
+    handOver(reply);
+  }
+
+  /** Of {@code reply}, which {@code answered} has completed with. */
+  static ByteString encode(CompletableFuture<?> answered, Object reply) {
+    ByteString known = answered instanceof TrackedReply<?> tracked ? tracked.encoded : null;
+    return known != null ? known : CallStreams.encode(reply);
   }
 
   /** For a {@link Network}: what to complete once {@code reply} has gone, or cannot. */

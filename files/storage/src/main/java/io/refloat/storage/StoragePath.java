@@ -1,6 +1,7 @@
 package io.refloat.storage;
 
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** The name of a file or log: parts of letters, digits, '-', '_' and '.', joined by '/'. */
 public record StoragePath(String name) implements Comparable<StoragePath> {
@@ -26,5 +27,16 @@ public record StoragePath(String name) implements Comparable<StoragePath> {
   @Override
   public String toString() {
     return name;
+  }
+
+  /** Spelled out, since each request asks, and the quick compiler makes a record's own slow. */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof StoragePath it && name.equals(it.name);
+  }
+
+  @Override
+  public int hashCode() {
+    return name.hashCode();
   }
 }

@@ -50,7 +50,8 @@ final class WritePath {
 
   /** Asked under the lock. */
   private interface Source {
-    ReadSet readSet(Expiry expiry, TimestampPicker.@Nullable Lead lead);
+    ReadSet readSet(
+        Change change, Expiry expiry, TimestampPicker.@Nullable Lead lead, ReadScope scope);
   }
 
   /** Counted from the present. That may fall back, so the stamp after the horizon is taken too. */
@@ -70,6 +71,7 @@ final class WritePath {
   private final ReadSet.Reader reader;
   private final HorizonKeeper horizons;
   private final LongSupplier highestTimestamp;
+  private final Source underLock = this::readUnderLock;
 
   // The lock guards the rest. What is volatile is also read without it.
   private final Lock lock = new ReentrantLock();
@@ -160,13 +162,6 @@ final class WritePath {
    * uses what it reads without the lock.
    */
   CompletableFuture<Outcome> write(Change change, ReadScope scope) {
-    Source underLock =
-        (expiry, lead) -> {
-          if (claims.isClaimed(change.row())) {
-            throw ReadScope.wouldWait();
-          }
-          return reader.read(change, expiry, lead, scope);
-        };
     if (!scope.mayWait()) {
       return writeUnderLock(change, underLock, scope);
     }
@@ -179,6 +174,14 @@ final class WritePath {
     return outcome != null
         ? outcome
         : claims.whileClaimed(change.row(), scope, () -> writeClaimed(change, scope));
+  }
+
+  private ReadSet readUnderLock(
+      Change change, Expiry expiry, TimestampPicker.@Nullable Lead lead, ReadScope scope) {
+    if (claims.isClaimed(change.row())) {
+      throw ReadScope.wouldWait();
+    }
+    return reader.read(change, expiry, lead, scope);
   }
 
   /**
@@ -200,7 +203,7 @@ final class WritePath {
       ReadSet.Early early =
           reader.readEarly(change, horizons.expiry(), leadToSearch(change), lookAheadBytes, scope);
       horizons.cover(early.read().expiry());
-      return (expiry, lead) -> {
+      return (_, expiry, lead, _) -> {
         ReadSet present = early.at(expiry, change.row());
         if (present == null || (lead != null && present.rowFloor() == ReadSet.NOT_SEARCHED)) {
           throw ReadScope.wouldWait();
@@ -209,7 +212,7 @@ final class WritePath {
       };
     } catch (InvalidRequestException e) {
       // It is told under the lock, where a retry gets its first outcome instead.
-      return (_, _) -> {
+      return (_, _, _, _) -> {
         throw e;
       };
     }
@@ -309,7 +312,7 @@ final class WritePath {
     Schema ofTable = host.schema();
     Expiry expiry = horizons.expiry();
     change.requirePinnedFamilies(expiry.schema());
-    ReadSet read = source.readSet(expiry, timestamps.leadToSearch(change, now));
+    ReadSet read = source.readSet(change, expiry, timestamps.leadToSearch(change, now), scope);
     long timestamp = timestamps.pick(change, expiry.schema(), now, read.rowFloor());
     var builder = new EditBuilder(change, expiry, read.facts(highestTimestamp), timestamp);
     horizons.cover(expiry);

@@ -20,12 +20,16 @@ final class AnchorTable {
   private final Map<String, ClockReading> waiting = new LinkedHashMap<>();
   private final Map<String, Long> leapNoticedAt = new LinkedHashMap<>();
 
+  /** No anchor was heard earlier. It spares most decisions a look at hundreds of anchors. */
+  private long earliestHeardAt = Long.MAX_VALUE;
+
   AnchorTable(ClockLimits limits) {
     this.limits = limits;
   }
 
   Optional<Anchor> of(long process) {
-    return Optional.ofNullable(byProcess.get(process)).map(Held::anchor);
+    Held held = byProcess.get(process);
+    return held == null ? Optional.empty() : Optional.of(held.anchor());
   }
 
   List<Anchor> all() {
@@ -41,6 +45,7 @@ final class AnchorTable {
       leapt(anchor.machine(), Set.of(), now);
     }
     byProcess.put(anchor.process(), new Held(anchor, now));
+    earliestHeardAt = Math.min(earliestHeardAt, now);
   }
 
   void remove(long process) {
@@ -92,9 +97,12 @@ final class AnchorTable {
         }
       }
     }
-    byProcess
-        .values()
-        .removeIf(it -> askedAt - Math.max(it.heardAt(), evenSince) > limits.settling());
+    long oldestKept = askedAt - limits.settling();
+    if (Math.max(earliestHeardAt, evenSince) < oldestKept) {
+      byProcess.values().removeIf(it -> it.heardAt() < oldestKept);
+      earliestHeardAt =
+          byProcess.values().stream().mapToLong(Held::heardAt).min().orElse(Long.MAX_VALUE);
+    }
   }
 
   /** The running time has been slewed. */
@@ -108,12 +116,11 @@ final class AnchorTable {
   private Anchor anchorBy(ClockReading reading, Bounds ownOffset) {
     ProcessClocks.Values clocks = reading.clocks();
     Bounds found = ownOffset.minus(reading.offsetOf(Bounds.exactly(clocks.monotonic())));
+    Held last = byProcess.get(clocks.process());
     Bounds offset =
-        of(clocks.process())
-            .map(Anchor::offset)
-            .filter(it -> it.isNear(found, limits.agreement()))
-            .map(it -> it.narrowedBy(found))
-            .orElse(found);
+        last != null && last.anchor().offset().isNear(found, limits.agreement())
+            ? last.anchor().offset().narrowedBy(found)
+            : found;
     return new Anchor(
         clocks.process(),
         reading.node(),

@@ -9,6 +9,7 @@ import io.refloat.environment.clock.TimeRule.Wall;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -98,8 +99,10 @@ public final class AnchoredClock {
     others.note(reading);
     Bounds own = now.offset();
     if (own != null && (isOnlyMachine || !reading.machine().equals(machine))) {
-      timeOf(reading)
-          .ifPresent(it -> local.answered(own.least() - it.least() <= limits.agreement()));
+      Bounds shown = timeOf(reading);
+      if (shown != null) {
+        local.answered(own.least() - shown.least() <= limits.agreement());
+      }
     }
   }
 
@@ -108,10 +111,18 @@ public final class AnchoredClock {
     LocalClock.State now = now();
     Bounds own = now.offset();
     List<Voice> voices = voices(readings);
-    if (own == null || !voices.stream().allMatch(it -> it.time().isNear(own, limits.agreement()))) {
+    if (own == null) {
       return Optional.empty();
     }
-    return rule.latestOfTwoMachines(voices).filter(it -> settle(now, it, readings, askedAt));
+    for (Voice voice : voices) {
+      if (!voice.time().isNear(own, limits.agreement())) {
+        return Optional.empty();
+      }
+    }
+    Optional<Bounds> agreed = rule.latestOfTwoMachines(voices);
+    return agreed.isPresent() && settle(now, agreed.get(), readings, askedAt)
+        ? agreed
+        : Optional.empty();
   }
 
   /**
@@ -128,20 +139,28 @@ public final class AnchoredClock {
   /** Those of the readings that are anchored, and this process's own. */
   public synchronized List<Voice> voices(List<ClockReading> readings) {
     List<ClockReading> all = withOwn(readings);
-    return all.stream().flatMap(it -> voiceOf(it, all).stream()).toList();
+    var voices = new ArrayList<Voice>(all.size());
+    for (ClockReading reading : all) {
+      Bounds time = timeOf(reading);
+      if (time != null) {
+        voices.add(voiceOf(reading, time, all));
+      }
+    }
+    return voices;
   }
 
   /** How far that clock is ahead of this one, if both are anchored. */
   public synchronized Optional<Bounds> leadOf(ClockReading reading) {
     Bounds own = now().offset();
-    return own == null ? Optional.empty() : timeOf(reading).map(it -> it.minus(own));
+    Bounds shown = timeOf(reading);
+    return own == null || shown == null ? Optional.empty() : Optional.of(shown.minus(own));
   }
 
   /** Moves towards a clock that agrees: as far as this one is uncertain, and then by the drift. */
   public synchronized void follow(ClockReading reading, long driftMicros) {
     LocalClock.State now = now();
     Bounds own = now.offset();
-    Bounds shown = timeOf(reading).orElse(null);
+    Bounds shown = timeOf(reading);
     if (own != null && shown != null && own.isNear(shown, limits.agreement())) {
       local.adjust(now.steps(), own.narrowedBy(shown));
       slew(new Bounds(-driftMicros, driftMicros).nearestTo(shown.minus(own).nearestTo(0)));
@@ -221,7 +240,7 @@ public final class AnchoredClock {
           error > 0 ? "gained" : "lost",
           Math.abs(error) / 1_000_000);
     }
-    if (readings.stream().anyMatch(it -> !it.machine().equals(machine))) {
+    if (isAnyOfAnotherMachine(readings)) {
       secondedAt = judged.monotonic();
       gain.seconded();
     } else if (!isOnlyMachine) {
@@ -229,15 +248,26 @@ public final class AnchoredClock {
     }
     dropWrongAnchors(readings, decided, error > limits.agreement());
     others.settle(decided, askedAt, now().evenSince());
-    readings.forEach(others::note);
+    for (ClockReading reading : readings) {
+      others.note(reading);
+    }
     return true;
+  }
+
+  private boolean isAnyOfAnotherMachine(List<ClockReading> readings) {
+    for (ClockReading reading : readings) {
+      if (!reading.machine().equals(machine)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void dropWrongAnchors(List<ClockReading> readings, Bounds decided, boolean hasLeapt) {
     var leapt = new HashSet<String>(hasLeapt ? Set.of(machine) : Set.of());
     var right = new HashSet<Long>();
     for (ClockReading reading : readings) {
-      Bounds shown = timeOf(reading).orElse(decided);
+      Bounds shown = Objects.requireNonNullElse(timeOf(reading), decided);
       if (shown.isNear(decided, limits.agreement())) {
         right.add(reading.clocks().process());
       } else {
@@ -247,7 +277,9 @@ public final class AnchoredClock {
         }
       }
     }
-    leapt.forEach(it -> others.leapt(it, right, clocks.monotonic()));
+    for (String leaper : leapt) {
+      others.leapt(leaper, right, clocks.monotonic());
+    }
   }
 
   private Evidence evidence(List<ClockReading> readings, Peers peers, boolean heedsWallClocks) {
@@ -258,7 +290,7 @@ public final class AnchoredClock {
         all.stream().anyMatch(it -> it.own() != null && it.own().coldStarts() > steps.coldStarts());
     List<Wall> walls =
         all.stream()
-            .filter(it -> heedsWallClocks && !isVoid && timeOf(it).isEmpty())
+            .filter(it -> heedsWallClocks && !isVoid && timeOf(it) == null)
             .map(it -> new Wall(machineOf(it), byWallClock(it), it.isStorage()))
             .toList();
     Set<String> heard = all.stream().map(ClockReading::node).collect(toSet());
@@ -279,48 +311,54 @@ public final class AnchoredClock {
   }
 
   private List<ClockReading> withOwn(List<ClockReading> readings) {
-    var all = new ArrayList<>(List.of(ownReading()));
-    readings.stream().filter(it -> it.clocks().process() != clocks.process()).forEach(all::add);
+    var all = new ArrayList<ClockReading>(readings.size() + 1);
+    all.add(ownReading());
+    for (ClockReading reading : readings) {
+      if (reading.clocks().process() != clocks.process()) {
+        all.add(reading);
+      }
+    }
     return all;
   }
 
-  private Optional<Bounds> timeOf(ClockReading reading) {
-    return voiceOf(reading, List.of()).map(Voice::time);
+  /** Null if that clock is not anchored. */
+  private @Nullable Bounds timeOf(ClockReading reading) {
+    OwnAnchor own = ownAnchorOf(reading);
+    Anchor held = own == null ? others.of(reading.clocks().process()).orElse(null) : null;
+    Bounds offset = own != null ? own.offset() : held != null ? held.offset() : null;
+    return offset == null ? null : reading.offsetOf(offset.plus(reading.clocks().monotonic()));
   }
 
-  private Optional<Voice> voiceOf(ClockReading reading, List<ClockReading> all) {
-    return ownAnchorOf(reading)
-        .map(own -> voice(reading, own.offset(), own.missed(), own.alone()))
-        .or(
-            () ->
-                others
-                    .of(reading.clocks().process())
-                    .map(it -> voice(reading, it.offset(), unwatched(reading, it, all), 0)));
+  private Voice voiceOf(ClockReading anchored, Bounds time, List<ClockReading> all) {
+    OwnAnchor own = ownAnchorOf(anchored);
+    return new Voice(
+        machineOf(anchored),
+        time,
+        byWallClock(anchored),
+        own != null ? own.missed() : unwatched(anchored, all),
+        own != null ? own.alone() : 0);
   }
 
-  private Optional<OwnAnchor> ownAnchorOf(ClockReading reading) {
-    return Optional.ofNullable(reading.own()).filter(it -> it.coldStarts() == steps().coldStarts());
+  private @Nullable OwnAnchor ownAnchorOf(ClockReading reading) {
+    OwnAnchor own = reading.own();
+    return own != null && own.coldStarts() == steps().coldStarts() ? own : null;
   }
 
   /**
    * A process that keeps no time counts no gaps, but has had the leaps of any on its machine that
    * does. If none is heard, all since its anchor was checked may have been a leap.
    */
-  private long unwatched(ClockReading reading, Anchor anchor, List<ClockReading> all) {
+  private long unwatched(ClockReading reading, List<ClockReading> all) {
     if (isOnlyMachine) {
       return 0;
     }
-    return all.stream()
-        .filter(it -> it.machine().equals(reading.machine()))
-        .flatMap(it -> ownAnchorOf(it).stream())
-        .mapToLong(OwnAnchor::missed)
-        .min()
-        .orElse(Math.max(reading.clocks().monotonic() - anchor.checkedAt(), 0));
-  }
-
-  private Voice voice(ClockReading reading, Bounds offset, long missed, long alone) {
-    Bounds time = reading.offsetOf(offset.plus(reading.clocks().monotonic()));
-    return new Voice(machineOf(reading), time, byWallClock(reading), missed, alone);
+    OwnAnchor least = null;
+    for (ClockReading other : all) {
+      OwnAnchor own = other.machine().equals(reading.machine()) ? ownAnchorOf(other) : null;
+      least = own != null && (least == null || own.missed() < least.missed()) ? own : least;
+    }
+    long checkedAt = others.of(reading.clocks().process()).orElseThrow().checkedAt();
+    return least != null ? least.missed() : Math.max(reading.clocks().monotonic() - checkedAt, 0);
   }
 
   private Bounds byWallClock(ClockReading reading) {

@@ -4,6 +4,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How much the running time has gained on the clocks of clients while no other machine checked it.
@@ -45,6 +46,17 @@ public final class ClockGain {
       CLIENT_AT_SENDING,
       CLIENT_AT_ADMISSION,
       WALL_OF_MACHINE
+    }
+
+    /** Spelled out, since each write from another machine asks. */
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Source it && kind == it.kind && id == it.id;
+    }
+
+    @Override
+    public int hashCode() {
+      return 31 * Long.hashCode(id) + kind.ordinal();
     }
   }
 

@@ -2,6 +2,8 @@ package io.refloat.environment.clock;
 
 import static java.util.Comparator.comparingLong;
 
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -30,6 +32,9 @@ final class TimeRule {
       boolean isFromEveryone,
       boolean expectsOthers,
       boolean isOnlyMachine) {}
+
+  private static final Comparator<Voice> LATEST_FIRST =
+      (one, other) -> Long.compare(other.time().least(), one.time().least());
 
   private final ClockLimits limits;
 
@@ -65,8 +70,8 @@ final class TimeRule {
   }
 
   private static Optional<Bounds> latestOfTwoMachines(List<Voice> voices, long mostApart) {
-    List<Voice> latestFirst =
-        voices.stream().sorted(comparingLong((Voice it) -> it.time().least()).reversed()).toList();
+    var latestFirst = new ArrayList<>(voices);
+    latestFirst.sort(LATEST_FIRST);
     Bounds best = null;
     for (int i = 1; i < latestFirst.size(); i++) {
       Voice one = latestFirst.get(i);

@@ -33,7 +33,21 @@ public final class Lanes implements AutoCloseable {
 
   private record Prepared(Address to, LaneCall<?, ?> lane) {}
 
-  private record Asker(EventLoop loop, Address to, String method) {}
+  private record Asker(EventLoop loop, Address to, String method) {
+    /** Spelled out, since each read asks three times. */
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Asker it
+          && loop.equals(it.loop)
+          && to.equals(it.to)
+          && method.equals(it.method);
+    }
+
+    @Override
+    public int hashCode() {
+      return 31 * loop.hashCode() + to.hashCode();
+    }
+  }
 
   private final LaneConnector connector;
   private final Function<String, LaneGreeting> greetings;

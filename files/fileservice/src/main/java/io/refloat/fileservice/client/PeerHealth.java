@@ -91,7 +91,7 @@ final class PeerHealth {
 
   /** The rule: how long a node may take over work for which its peers need {@code peersTook}. */
   Duration limit(Duration peersTook, Cost cost) {
-    return peersTook.multipliedBy(2).plusNanos((long) (lagNanos() * cost.lags));
+    return peersTook.plus(peersTook).plusNanos((long) (lagNanos() * cost.lags));
   }
 
   /**

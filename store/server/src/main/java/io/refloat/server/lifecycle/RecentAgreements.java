@@ -3,8 +3,8 @@ package io.refloat.server.lifecycle;
 import io.refloat.environment.clock.Bounds;
 import io.refloat.environment.clock.ClockLimits;
 import io.refloat.environment.clock.ClockReading;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * The clocks that agreed with this server's a few milliseconds ago. One that has since kept pace
@@ -29,9 +29,14 @@ final class RecentAgreements {
   }
 
   void add(ClockReading agreed) {
-    readings =
-        Stream.concat(Stream.of(agreed), readings.stream().filter(it -> isSoonAfter(it, agreed)))
-            .toList();
+    var kept = new ArrayList<ClockReading>();
+    kept.add(agreed);
+    for (ClockReading earlier : readings) {
+      if (isSoonAfter(earlier, agreed)) {
+        kept.add(earlier);
+      }
+    }
+    readings = kept;
   }
 
   /** {@code evenSince} is this server's last gap or correction, which voids what came before. */

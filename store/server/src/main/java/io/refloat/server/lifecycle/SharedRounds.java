@@ -13,6 +13,7 @@ import java.util.function.Supplier;
 public final class SharedRounds {
   private final Supplier<CompletableFuture<Boolean>> question;
   private final Executor afterTurn;
+  private final Runnable beginNext = this::beginNext;
 
   // Guarded by this.
   private boolean underWay;
@@ -34,7 +35,7 @@ public final class SharedRounds {
       }
       underWay = true;
     }
-    afterTurn.execute(this::beginNext);
+    afterTurn.execute(beginNext);
     return answer;
   }
 
@@ -52,9 +53,11 @@ public final class SharedRounds {
         .get()
         .thenAccept(
             yes -> {
-              round.forEach(answer -> answer.complete(yes));
+              for (CompletableFuture<Boolean> answer : round) {
+                answer.complete(yes);
+              }
               // So the replies leave first, and the requests of this turn share the next round.
-              afterTurn.execute(this::beginNext);
+              afterTurn.execute(beginNext);
             });
   }
 }

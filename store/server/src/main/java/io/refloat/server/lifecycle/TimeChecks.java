@@ -234,8 +234,10 @@ public final class TimeChecks {
   }
 
   public static boolean leavesATimestampToTheServer(WriteRequest request) {
-    for (Change change : request.getChangesList()) {
-      for (Mutation it : change.getMutationsList()) {
+    for (int index = 0; index < request.getChangesCount(); index++) {
+      Change change = request.getChanges(index);
+      for (int part = 0; part < change.getMutationsCount(); part++) {
+        Mutation it = change.getMutations(part);
         if (it.hasPut()
             ? !it.getPut().hasTimestampMicros()
             : it.hasIncrement()

@@ -241,7 +241,8 @@ public final class Witnesses implements AutoCloseable {
   }
 
   boolean isAhead(ClockReading reading) {
-    return anchored.leadOf(reading).filter(it -> it.least() > limits.agreement()).isPresent();
+    Bounds lead = anchored.leadOf(reading).orElse(null);
+    return lead != null && lead.least() > limits.agreement();
   }
 
   /** Corrects the clock if these answers show it wrong. False if they decide nothing. */
@@ -347,20 +348,24 @@ public final class Witnesses implements AutoCloseable {
 
   private boolean take(
       LocalClock.State asked, List<ClockReading> readings, Optional<Bounds> decided) {
-    readings.forEach(clock::noteWallClock);
+    for (ClockReading reading : readings) {
+      clock.noteWallClock(reading);
+    }
     if (decided.isPresent()) {
       clock.confirm(asked.steps().coldStarts(), decided.get());
       areGivenUp = false;
-      readings.stream().filter(this::agrees).forEach(this::noteAgreement);
+      for (ClockReading reading : readings) {
+        if (agrees(reading)) {
+          noteAgreement(reading);
+        }
+      }
     }
     return decided.isPresent();
   }
 
   private boolean agrees(ClockReading reading) {
-    return anchored
-        .leadOf(reading)
-        .filter(it -> it.isNear(Bounds.exactly(0), limits.agreement()))
-        .isPresent();
+    Bounds lead = anchored.leadOf(reading).orElse(null);
+    return lead != null && lead.isNear(Bounds.exactly(0), limits.agreement());
   }
 
   private void noteAgreement(ClockReading reading) {

@@ -20,7 +20,7 @@ record WritersClocks(AnchoredClock clock, long machine) {
     if (request.getChangesCount() == 0) {
       return;
     }
-    Change last = request.getChangesList().getLast();
+    Change last = request.getChanges(request.getChangesCount() - 1);
     long wall = request.getWallMicros();
     boolean isElsewhere = request.getMachine() != machine || machine == 0;
     boolean followsAClock = last.getStamp() > 0 && last.getStamp() < HIGHEST_STAMP;

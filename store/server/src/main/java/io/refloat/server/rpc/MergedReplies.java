@@ -1,5 +1,6 @@
 package io.refloat.server.rpc;
 
+import com.google.protobuf.ByteString;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.data.Outcome;
 import io.refloat.protocol.data.Progress;
@@ -31,6 +32,13 @@ final class MergedReplies implements AnswerSink<Outcome> {
 
     /** All the calls have ended. */
     void release();
+  }
+
+  private record Encoded(WriteReply message, ByteString bytes) {
+    static Encoded of(Member member, List<Outcome> outcomes, Progress progress) {
+      WriteReply message = member.call.operations().reply(outcomes, progress);
+      return new Encoded(message, message.toByteString());
+    }
   }
 
   private final MergedWrites writes;
@@ -69,6 +77,7 @@ final class MergedReplies implements AnswerSink<Outcome> {
     Progress progress = door.progress();
     long now = environment.nanos();
     int ended = 0;
+    Encoded usual = null; // most calls are one put, and have the same reply
     for (int from = 0, to; from < indexes.size(); from = to) {
       Member member = writes.memberOf(indexes.get(from));
       to = from + 1;
@@ -78,9 +87,15 @@ final class MergedReplies implements AnswerSink<Outcome> {
       List<Outcome> own = to == from + 1 ? List.of(values.get(from)) : values.subList(from, to);
       PendingCall<Outcome, WriteReply> pending = noteAnswered(member, own.size());
       if (pending == null) {
-        WriteReply reply = member.call.operations().reply(own, progress);
-        door.count(member.call, reply, now);
-        member.call.reply().handOver(reply);
+        Encoded reply = usual;
+        if (own.size() > 1 || !ReplyWire.isPlainlyApplied(own.getFirst())) {
+          reply = Encoded.of(member, own, progress);
+        } else if (reply == null) {
+          reply = Encoded.of(member, own, progress);
+          usual = reply;
+        }
+        door.count(member.call, reply.message, now);
+        member.call.reply().handOver(reply.message, reply.bytes);
         ended++;
       } else {
         var ownIndexes = new ArrayList<>(indexes.subList(from, to));

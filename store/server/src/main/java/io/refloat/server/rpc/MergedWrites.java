@@ -49,6 +49,7 @@ final class MergedWrites implements Changes {
 
   private final Member[] memberOfItem = new Member[MOST_IN_A_SMALL_CALL];
   private final Item[] items = new Item[MOST_IN_A_SMALL_CALL];
+  private final int[] bytesOfItem = new int[MOST_IN_A_SMALL_CALL];
   private final Origin.Builder origin = Origin.newBuilder();
   private int count;
   private long parts;
@@ -71,6 +72,7 @@ final class MergedWrites implements Changes {
     for (int index = 0; index < member.count; index++, count++) {
       memberOfItem[count] = member;
       items[count] = changes.item(index);
+      bytesOfItem[count] = changes.bytesWritten(index);
       origin.addWaited(index < own.getWaitedCount() ? own.getWaited(index) : 0);
     }
     offered += Integer.toUnsignedLong(own.getOffered());
@@ -127,8 +129,7 @@ final class MergedWrites implements Changes {
 
   @Override
   public int bytesWritten(int index) {
-    Member member = memberOfItem[index];
-    return member.call.operations().bytesWritten(index - member.first);
+    return bytesOfItem[index];
   }
 
   @Override

@@ -11,7 +11,7 @@ import io.refloat.server.hosting.HostedShards;
 import io.refloat.shard.Shard;
 import io.refloat.shard.model.Access;
 import io.refloat.shard.model.KeyRange;
-import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The check of ownership: whether this server answers for a key of a shard, and to this caller. */
 sealed interface OwnershipCheck {
@@ -25,7 +25,7 @@ sealed interface OwnershipCheck {
 
   static OwnershipCheck find(
       HostedShards shards, long shardId, byte[] key, Rights rights, Level level) {
-    return find(shards, shardId, key, _ -> key, rights, level);
+    return find(shards, shardId, key, null, rights, level);
   }
 
   /**
@@ -37,20 +37,14 @@ sealed interface OwnershipCheck {
       return find(shards, scan.getShardId(), first, rights, Level.READ);
     }
     byte[] end = scan.getRange().getEnd().toByteArray();
-    return find(
-        shards,
-        scan.getShardId(),
-        first,
-        range -> range.contains(end) ? end : range.start(),
-        rights,
-        Level.READ);
+    return find(shards, scan.getShardId(), first, end, rights, Level.READ);
   }
 
   private static OwnershipCheck find(
       HostedShards shards,
       long shardId,
       byte[] key,
-      Function<KeyRange, byte[]> counted,
+      byte @Nullable [] reversedFrom,
       Rights rights,
       Level level) {
     HostedShard hosted = shards.find(new HostedShardId(shardId));
@@ -66,10 +60,12 @@ sealed interface OwnershipCheck {
     if (!rights.check(level, table)) {
       return new Elsewhere(RequestRefusals.denied(rights.whyNot(level, table)));
     }
-    if (!hosted.range().contains(key)) {
+    KeyRange range = hosted.range();
+    if (!range.contains(key)) {
       return new Elsewhere(RequestRefusals.OUTSIDE);
     }
-    hosted.countRequest(counted.apply(hosted.range()));
+    hosted.countRequest(
+        reversedFrom == null ? key : range.contains(reversedFrom) ? reversedFrom : range.start());
     return new Here(hosted, shard);
   }
 }

@@ -26,18 +26,14 @@ import java.util.List;
 
 /** Turns a shard's answers into replies. Their arrays never change, so they are not copied. */
 final class ReplyWire {
+  private static final Outcome NOT_MET = Outcome.newBuilder().setConditionNotMet(true).build();
+
   private ReplyWire() {}
 
   static Outcome outcome(io.refloat.shard.model.Outcome outcome) {
     return switch (outcome) {
-      case Applied(List<Long> counters, List<ByteBuffer> values) ->
-          counters.isEmpty() && values.isEmpty()
-              ? Outcome.getDefaultInstance()
-              : Outcome.newBuilder()
-                  .addAllCounters(counters)
-                  .addAllValues(values.stream().map(it -> unsafeWrap(it.duplicate())).toList())
-                  .build();
-      case ConditionNotMet() -> Outcome.newBuilder().setConditionNotMet(true).build();
+      case Applied(List<Long> counters, List<ByteBuffer> values) -> applied(counters, values);
+      case ConditionNotMet() -> NOT_MET;
       case NotACounter() ->
           refused(
               RequestRefusals.invalid("the cell to increment does not hold a counter of 8 bytes"));
@@ -50,6 +46,26 @@ final class ReplyWire {
       case NotServing() -> refused(RequestRefusals.NOT_HERE);
       case Uncertain() -> refused(RequestRefusals.UNCERTAIN);
     };
+  }
+
+  private static Outcome applied(List<Long> counters, List<ByteBuffer> values) {
+    if (counters.isEmpty() && values.isEmpty()) {
+      return Outcome.getDefaultInstance();
+    }
+    var applied = Outcome.newBuilder();
+    for (int i = 0; i < counters.size(); i++) {
+      applied.addCounters(counters.get(i));
+    }
+    for (int i = 0; i < values.size(); i++) {
+      applied.addValues(unsafeWrap(values.get(i).duplicate()));
+    }
+    return applied.build();
+  }
+
+  /** Whether it is the {@link #outcome} of a change that was applied, and returns nothing. */
+  @SuppressWarnings("ReferenceEquality")
+  static boolean isPlainlyApplied(Outcome outcome) {
+    return outcome == Outcome.getDefaultInstance();
   }
 
   static Outcome refused(Refusal refusal) {

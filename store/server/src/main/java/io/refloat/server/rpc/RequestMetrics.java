@@ -56,7 +56,8 @@ final class RequestMetrics {
 
   void count(WriteReply reply) {
     int applied = 0;
-    for (Outcome outcome : reply.getOutcomesList()) {
+    for (int i = 0; i < reply.getOutcomesCount(); i++) {
+      Outcome outcome = reply.getOutcomes(i);
       if (outcome.hasRefusal()) {
         refused(outcome.getRefusal());
       } else if (!outcome.getConditionNotMet()) {

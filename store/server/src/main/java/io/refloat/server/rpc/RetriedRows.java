@@ -40,9 +40,14 @@ final class RetriedRows {
    */
   record Times(long sentNanos, long arrivedNanos, long openedNanos) {}
 
+  /** Whether it has come through a gateway. No other change is ever held back. */
+  static boolean concerns(Change change) {
+    return change.hasWaitedMicrosAgo();
+  }
+
   /** Runs {@code begin}, or returns null if the change's sender must ask its caller again. */
   <T> @Nullable T unlessOvertaken(Change change, Times times, Supplier<T> begin) {
-    if (!change.hasWaitedMicrosAgo()) {
+    if (!concerns(change)) {
       return begin.get();
     }
     long row =

@@ -110,16 +110,15 @@ public final class WriteHandler {
     if (host.lifetime().isOver()) {
       return refusing(RequestRefusals.NOT_HERE);
     }
+    var sent = request.getChanges(index);
     try {
-
-      FeatureCheck.require(request.getChanges(index), version);
+      FeatureCheck.require(sent, version);
       Change change = RequestWire.change(request, index, sender);
       return switch (OwnershipCheck.find(
-          shards, request.getChanges(index).getShardId(), change.row(), rights, Level.WRITE)) {
+          shards, sent.getShardId(), change.row(), rights, Level.WRITE)) {
         case OwnershipCheck.Elsewhere(Refusal refusal) ->
             refusal.getDenied() ? new Denied(refusal) : refusing(refusal);
         case OwnershipCheck.Here here -> {
-          var sent = request.getChanges(index);
           Refusal changed =
               news.refusalOf(
                   here.hosted().schema(),
@@ -141,6 +140,9 @@ public final class WriteHandler {
           }
           Change named = sent.hasSharedId() ? change.withTokenOf(here.hosted().schema()) : change;
           long familySet = familySetFor(sent, here.hosted());
+          if (!RetriedRows.concerns(sent)) {
+            yield new Begun(familySet, here.shard().write(named, scope));
+          }
           var times =
               new RetriedRows.Times(
                   request.getSentAt().getNanos(), arrivedNanos, here.hosted().openedNanos());

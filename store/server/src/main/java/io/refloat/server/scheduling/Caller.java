@@ -1,5 +1,7 @@
 package io.refloat.server.scheduling;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * For whom a call is made.
  *
@@ -24,5 +26,16 @@ public record Caller(String name, Priority priority) {
   @Override
   public String toString() {
     return name.isEmpty() ? "callers with no name" : "caller '" + name + "'";
+  }
+
+  /** Spelled out, since each request asks, and the quick compiler makes a record's own slow. */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Caller it && priority == it.priority && name.equals(it.name);
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * name.hashCode() + priority.ordinal();
   }
 }

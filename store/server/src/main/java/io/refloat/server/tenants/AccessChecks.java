@@ -13,12 +13,14 @@ import io.refloat.protocol.security.Grants;
 import io.refloat.protocol.security.Proxies;
 import io.refloat.protocol.security.Rights;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** Gives each call its caller's rights. Its methods are for the thread that was handed the call. */
 public final class AccessChecks {
   private final Denials denials;
   private final Environment environment;
   private volatile Grants grants = Grants.NONE;
+  private final Supplier<Grants> latestGrants = () -> grants;
 
   public AccessChecks(KnownRules rules, Environment environment) {
     this.environment = environment;
@@ -39,7 +41,7 @@ public final class AccessChecks {
 
   /** For a call that nobody makes for another. */
   public Rights ofPeer() {
-    return Rights.of(AccessControl.caller(), () -> grants, denials);
+    return Rights.of(AccessControl.caller(), latestGrants, denials);
   }
 
   /**
@@ -51,7 +53,7 @@ public final class AccessChecks {
     if (!origin.hasOnBehalfOf() && isNode(caller)) {
       caller = caller.map(it -> new CertificateHolder(it.name(), AccessRole.READ_WRITE));
     }
-    return Rights.of(caller, () -> grants, denials);
+    return Rights.of(caller, latestGrants, denials);
   }
 
   /** Whether a call that has no origin may have been made for a caller that grants bind. */

@@ -45,6 +45,11 @@ public final class ByteWriter {
     ByteReader.INTS.set(bytes, at, value);
   }
 
+  /** Replaces one that was written at that position. */
+  public void setInt(int position, int value) {
+    ByteReader.INTS.set(bytes, position, value);
+  }
+
   public void writeLong(long value) {
     int at = extend(Long.BYTES);
     ByteReader.LONGS.set(bytes, at, value);

@@ -9,6 +9,10 @@ package io.refloat.shard.cells;
 public record CellDemand(long families, long fromMicros) {
   public static final CellDemand ALL = new CellDemand(-1, 0);
 
+  public boolean isOfAll() {
+    return families == ALL.families && fromMicros == ALL.fromMicros;
+  }
+
   public boolean mayNeed(CellBounds cells) {
     return (families & cells.families()) != 0 && cells.highestTimestamp() >= fromMicros;
   }

@@ -5,6 +5,7 @@ import io.refloat.shard.cells.ByteWriter;
 import io.refloat.shard.model.CorruptDataException;
 import io.refloat.shard.model.Outcome;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -67,7 +68,11 @@ public final class OutcomeFormat {
     if (code < APPLIED) {
       throw new CorruptDataException("a change that was not applied has values");
     }
-    return Stream.generate(in::readSigned).limit(code - APPLIED).toList();
+    var counters = new ArrayList<Long>(1);
+    for (int left = code - APPLIED; left > 0; left--) {
+      counters.add(in.readSigned());
+    }
+    return List.copyOf(counters);
   }
 
   private static ByteBuffer readValue(ByteReader in) {

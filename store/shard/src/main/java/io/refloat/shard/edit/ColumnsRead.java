@@ -4,6 +4,7 @@ import io.refloat.shard.model.Change;
 import io.refloat.shard.model.Column;
 import io.refloat.shard.model.Condition;
 import io.refloat.shard.model.Mutation;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -19,7 +20,7 @@ public final class ColumnsRead {
 
   /** Those whose values it needs. */
   public static List<Column> withValues(Change change) {
-    var columns = new TreeSet<>(COLUMN_ORDER);
+    var columns = new ArrayList<Column>();
     if (change.condition() instanceof Condition.OnValue condition) {
       columns.add(condition.column());
     }
@@ -32,12 +33,12 @@ public final class ColumnsRead {
         columns.add(read.column());
       }
     }
-    return List.copyOf(columns);
+    return distinct(columns, List.of());
   }
 
   /** The others, of which it needs only the timestamp. */
   public static List<Column> withoutValues(Change change) {
-    var columns = new TreeSet<>(COLUMN_ORDER);
+    var columns = new ArrayList<Column>();
     for (Mutation mutation : change.mutations()) {
       if (mutation instanceof Mutation.PutNewest put) {
         columns.add(put.column());
@@ -45,9 +46,16 @@ public final class ColumnsRead {
         columns.add(read.column());
       }
     }
-    if (!columns.isEmpty()) {
-      withValues(change).forEach(columns::remove);
+    return columns.isEmpty() ? columns : distinct(columns, withValues(change));
+  }
+
+  private static List<Column> distinct(List<Column> columns, List<Column> except) {
+    if (columns.size() <= 1 && except.isEmpty()) {
+      return columns;
     }
-    return List.copyOf(columns);
+    var sorted = new TreeSet<>(COLUMN_ORDER);
+    sorted.addAll(columns);
+    except.forEach(sorted::remove);
+    return List.copyOf(sorted);
   }
 }

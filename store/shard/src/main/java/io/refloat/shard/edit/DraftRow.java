@@ -61,13 +61,16 @@ final class DraftRow {
   }
 
   void delete(NewCell tombstone) {
-    for (NavigableSet<NewCell> set : List.of(cells, stored, replaceable)) {
-      Iterator<NewCell> following = set.tailSet(tombstone, true).iterator();
-      while (following.hasNext() && tombstone.covers(following.next())) {
-        following.remove();
-      }
-    }
+    removeCovered(cells, tombstone);
+    removeCovered(stored, tombstone);
+    removeCovered(replaceable, tombstone);
     cells.add(tombstone);
+  }
+
+  private static void removeCovered(NavigableSet<NewCell> set, NewCell tombstone) {
+    for (NewCell next; (next = set.ceiling(tombstone)) != null && tombstone.covers(next); ) {
+      set.remove(next);
+    }
   }
 
   /** Returns how many of the edit's cells it has looked at and left. */
@@ -134,10 +137,10 @@ final class DraftRow {
   }
 
   /** The edit's cells. {@code highestStored} is asked only if there is a delete by time. */
-  Collection<NewCell> finish(LongSupplier highestStored) {
+  NewCell[] finish(LongSupplier highestStored) {
     if (timed != null) {
       timed.addTo(cells, highestStored.getAsLong());
     }
-    return cells;
+    return cells.size() == 1 ? new NewCell[] {cells.first()} : cells.toArray(new NewCell[0]);
   }
 }

@@ -1,5 +1,6 @@
 package io.refloat.shard.edit;
 
+import static java.util.Collections.emptyNavigableSet;
 import static java.util.Objects.requireNonNull;
 
 import io.refloat.environment.ClusterInstant;
@@ -24,7 +25,6 @@ import io.refloat.shard.model.WriterLag;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 public final class EditBuilder {
   private static final Outcome.Applied APPLIED = new Outcome.Applied(List.of());
   private static final byte[] NOTHING = {};
+  private static final NewCell[] NO_CELLS = {};
 
   /**
    * Deletes by time of a family or a row each go through the edit's cells, under the shard's lock.
@@ -57,13 +58,13 @@ public final class EditBuilder {
 
   private final SenderLag lag;
   private final DraftRow draft;
-  private final Collection<NewCell> cells;
+  private final NewCell[] cells;
 
   /** Stored versions that a server stamped, in the milliseconds of the puts in place. */
-  private final NavigableSet<NewCell> pickedBefore = new TreeSet<>();
+  private final NavigableSet<NewCell> pickedBefore;
 
   /** The stored versions that deletes of a column's newest have yet to take. */
-  private final NavigableSet<NewCell> newestToDelete = new TreeSet<>();
+  private final NavigableSet<NewCell> newestToDelete;
 
   private final List<Long> counters = new ArrayList<>();
   private final List<ByteBuffer> values = new ArrayList<>();
@@ -108,6 +109,8 @@ public final class EditBuilder {
             : pickedTimestamp;
     lag = new SenderLag(change, expiry.now());
     draft = new DraftRow(!change.isBlind());
+    pickedBefore = row.replaceable().isEmpty() ? emptyNavigableSet() : new TreeSet<>();
+    newestToDelete = row.targets().newest().isEmpty() ? emptyNavigableSet() : new TreeSet<>();
     for (ResultCell cell : row.newest()) {
       draft.noteNewest(stored(cell));
     }
@@ -124,7 +127,7 @@ public final class EditBuilder {
     for (DeleteTargets.Dead dead : row.targets().dead()) {
       draft.deleteStored(tombstone(dead.column()), dead.times());
     }
-    cells = outcome instanceof Outcome.Applied ? draft.finish(row.highestTimestamp()) : List.of();
+    cells = outcome instanceof Outcome.Applied ? draft.finish(row.highestTimestamp()) : NO_CELLS;
   }
 
   public Outcome.Decided outcome() {
@@ -133,10 +136,11 @@ public final class EditBuilder {
 
   /** The lowest timestamp that it puts in each family, by id, where that is below the limit. */
   public Map<Integer, Long> lowestPutsBelow(Map<Integer, Long> limits) {
-    Map<Integer, Long> lowest = new HashMap<>();
+    Map<Integer, Long> lowest = Map.of();
     for (NewCell cell : cells) {
       if (cell.kind() == CellType.PUT
           && cell.timestamp() < limits.getOrDefault(cell.family(), 0L)) {
+        lowest = lowest.isEmpty() ? new HashMap<>() : lowest;
         lowest.merge(cell.family(), cell.timestamp(), Math::min);
       }
     }

@@ -9,9 +9,6 @@ import io.refloat.shard.dedup.OutcomeFormat;
 import io.refloat.shard.expiry.Horizons;
 import io.refloat.shard.model.ChangeId;
 import io.refloat.shard.model.CorruptDataException;
-import java.nio.ByteBuffer;
-import java.util.Collection;
-import java.util.List;
 
 /**
  * The layout of an edit. Each cell says how far back its edit's body begins, so that one position
@@ -36,14 +33,13 @@ public final class EditFormat {
 
   private EditFormat() {}
 
-  static byte[] encode(
-      byte[] row, Sequence sequence, EditHeader receipt, Collection<NewCell> cells) {
-    var head = new ByteWriter(USUAL_OVERHEAD + row.length + CELL_OVERHEAD * cells.size());
+  static byte[] encode(byte[] row, Sequence sequence, EditHeader receipt, NewCell[] cells) {
+    var head = new ByteWriter(USUAL_OVERHEAD + row.length + CELL_OVERHEAD * cells.length);
     writeStart(head, FORMAT, row, sequence);
     writeReceipt(head, receipt);
     // The values are left out at first, so that each is copied once, into an array of the exact
     // size.
-    var valuesAt = new int[cells.size()];
+    var valuesAt = new int[cells.length];
     int valueBytes = 0;
     int index = 0;
     for (NewCell cell : cells) {
@@ -58,7 +54,7 @@ public final class EditFormat {
     var body = new ByteWriter(USUAL_OVERHEAD);
     writeStart(body, HORIZON_FORMAT, new byte[0], sequence);
     horizons.writeTo(body);
-    return frame(body, new int[0], List.of(), body.size());
+    return frame(body, new int[0], new NewCell[0], body.size());
   }
 
   private static void writeStart(ByteWriter out, int format, byte[] row, Sequence sequence) {
@@ -68,8 +64,7 @@ public final class EditFormat {
     out.writeVarLong(sequence.counter());
   }
 
-  private static byte[] frame(
-      ByteWriter head, int[] valuesAt, Collection<NewCell> cells, int bodyBytes) {
+  private static byte[] frame(ByteWriter head, int[] valuesAt, NewCell[] cells, int bodyBytes) {
     int bodyFrom = ByteWriter.varLongBytes(bodyBytes) + Integer.BYTES;
     var edit = new ByteWriter(bodyFrom + bodyBytes);
     edit.writeVarLong(bodyBytes);
@@ -83,7 +78,8 @@ public final class EditFormat {
     }
     edit.write(head.array(), copied, head.size());
     int checksum = ByteReader.checksum(edit.array(), bodyFrom, edit.size());
-    return ByteBuffer.wrap(edit.array()).putInt(bodyFrom - Integer.BYTES, checksum).array();
+    edit.setInt(bodyFrom - Integer.BYTES, checksum);
+    return edit.array();
   }
 
   private static void writeReceipt(ByteWriter out, EditHeader receipt) {
@@ -163,9 +159,10 @@ public final class EditFormat {
 
   /** Like {@link #readCell}, but quicker, and only the row of {@code view} is valid afterwards. */
   public static void readRow(byte[] bytes, int position, StoredCell view) {
-    int distance = new ByteReader(bytes, position, bytes.length).readVarInt();
-    var body = new ByteReader(bytes, position - distance + 1, position);
-    view.readRow(body, body.readVarInt());
+    var in = new ByteReader(bytes, position, bytes.length);
+    int distance = in.readVarInt();
+    in.moveTo(position - distance + 1, position);
+    view.readRow(in, in.readVarInt());
   }
 
   /** Compares the cell at {@code position} with {@code key}, reading no more of it than it must. */

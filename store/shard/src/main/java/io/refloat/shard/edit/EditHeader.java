@@ -24,6 +24,6 @@ public record EditHeader(ChangeId id, Outcome.Decided outcome, long pickedTimest
 
   /** As an edit with no cells. */
   public byte[] encodeAlone(byte[] row, Sequence sequence) {
-    return EditFormat.encode(row, sequence, this, List.of());
+    return EditFormat.encode(row, sequence, this, new NewCell[0]);
   }
 }

@@ -5,6 +5,7 @@ import io.refloat.shard.cells.StoredCell;
 import io.refloat.shard.model.FamilySpec;
 import io.refloat.shard.model.Schema;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -29,12 +30,21 @@ public final class Expiry {
   public Expiry(Schema schema, ClusterInstant now, Horizons horizons) {
     this.schema = schema;
     this.now = now;
-    ahead =
-        horizons.only(
-            it -> {
-              FamilySpec family = schema.withId(it.family());
-              return family != null && it.oldestKept() > family.oldestKept(now);
-            });
+    ahead = isAnyAhead(horizons.all()) ? horizons.only(this::isAhead) : Horizons.NONE;
+  }
+
+  private boolean isAnyAhead(List<Horizon> horizons) {
+    for (int i = 0; i < horizons.size(); i++) {
+      if (isAhead(horizons.get(i))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isAhead(Horizon horizon) {
+    FamilySpec family = schema.withId(horizon.family());
+    return family != null && horizon.oldestKept() > family.oldestKept(now);
   }
 
   public Schema schema() {
@@ -90,9 +100,14 @@ public final class Expiry {
 
   /** Whether all that the time has hidden lies below these timestamps, given by family id. */
   public boolean hasHiddenOnlyBelow(Map<Integer, Long> limits) {
-    return highestHidden == null
-        || highestHidden.entrySet().stream()
-            .allMatch(it -> it.getValue() < limits.getOrDefault(it.getKey(), 0L));
+    if (highestHidden != null) {
+      for (Map.Entry<Integer, Long> hidden : highestHidden.entrySet()) {
+        if (hidden.getValue() >= limits.getOrDefault(hidden.getKey(), 0L)) {
+          return false;
+        }
+      }
+    }
+    return true;
   }
 
   /** Whether all that it has hidden was hidden from an earlier request too. */

@@ -101,12 +101,7 @@ public record Horizons(List<Horizon> all, WriterLags lags) {
 
   /** For hiding cells: it leaves out the lags. */
   public Horizons only(Predicate<Horizon> wanted) {
-    for (int i = 0; i < all.size(); i++) {
-      if (wanted.test(all.get(i))) {
-        return new Horizons(all.stream().filter(wanted).toList());
-      }
-    }
-    return NONE; // as every request finds, unless the time has gone back
+    return new Horizons(all.stream().filter(wanted).toList());
   }
 
   public Horizons within(KeyRange range) {

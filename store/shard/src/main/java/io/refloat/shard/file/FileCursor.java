@@ -163,7 +163,7 @@ final class FileCursor implements CellCursor {
       if (found == null) {
         path.removeLast();
         target = null;
-      } else if (!demand.equals(CellDemand.ALL) && !demand.mayNeed(IndexEntry.boundsOf(found))) {
+      } else if (!demand.isOfAll() && !demand.mayNeed(IndexEntry.boundsOf(found))) {
         if (isLast(found)) {
           return false;
         }

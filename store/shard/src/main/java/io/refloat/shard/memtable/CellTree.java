@@ -50,10 +50,11 @@ final class CellTree {
   /** It goes before any that it equals. */
   void add(StoredCell cell, long address) {
     Object top = add(root, cell, address, NONE, NONE);
-    root =
-        top instanceof Halves(Object left, long middle, Object right)
-            ? new Branch(keys.with(NodeKeys.empty(), 0, middle), left, right)
-            : top;
+    if (top instanceof Halves(Object left, long middle, Object right)) {
+      root = new Branch(keys.with(NodeKeys.empty(), 0, middle), left, right);
+    } else if (!top.equals(root)) {
+      root = top;
+    }
   }
 
   /** Returns what stands for the node now. All its cells lie between those two. */

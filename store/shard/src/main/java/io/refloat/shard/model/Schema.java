@@ -15,6 +15,7 @@ public final class Schema {
   private final NavigableMap<Integer, FamilySpec> byId = new TreeMap<>();
   private final Map<String, FamilySpec> byName = new HashMap<>();
 
+  private final List<FamilySpec> inOrder;
   private final long table;
   private final String tableName;
   private final FamilySet familySet;
@@ -59,6 +60,7 @@ public final class Schema {
       byId.put(family.id(), family);
       byName.put(family.name(), family);
     }
+    inOrder = List.copyOf(byId.values());
     unit = families.isEmpty() ? TimestampUnit.MICROS : families.getFirst().unit();
     limitsAge = families.stream().anyMatch(family -> family.maxAgeMicros() > 0);
   }
@@ -139,7 +141,7 @@ public final class Schema {
 
   /** Every family, in order of id. */
   public List<FamilySpec> families() {
-    return List.copyOf(byId.values());
+    return inOrder;
   }
 
   public FamilySet familySet() {
@@ -149,7 +151,7 @@ public final class Schema {
   /** Whether any family of an {@code earlier} schema is gone. False if that one is the later. */
   public boolean hasDroppedAnyOf(FamilySet earlier) {
     return earlier.count() > 0
-        && !earlier.equals(familySet)
+        && earlier.token() != familySet.token()
         && earlier.lastId() <= familySet.lastId()
         && byId.headMap(earlier.lastId(), true).size() < earlier.count();
   }

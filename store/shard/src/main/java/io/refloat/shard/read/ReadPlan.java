@@ -1,5 +1,7 @@
 package io.refloat.shard.read;
 
+import static java.util.stream.Collectors.toSet;
+
 import io.refloat.shard.cells.CellBounds;
 import io.refloat.shard.cells.CellCursor;
 import io.refloat.shard.cells.CellDemand;
@@ -13,11 +15,10 @@ import io.refloat.shard.model.KeyRange;
 import io.refloat.shard.model.Schema;
 import io.refloat.shard.model.Selection;
 import io.refloat.shard.model.TimeRange;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.NavigableMap;
 import java.util.NavigableSet;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -34,10 +35,8 @@ public final class ReadPlan {
   /** Each is held once for every family, which the request's size does not pay for. */
   private static final int MAX_IN_EVERY_FAMILY = 16;
 
-  private final NavigableMap<Integer, Part> parts = new TreeMap<>();
-
-  /** The same in order, for the question that each row asks. */
-  private final Part[] partsInOrder;
+  /** In the order of their families' ids. */
+  private final ArrayList<Part> parts = new ArrayList<>();
 
   private final Selection selection;
   private final Expiry expiry;
@@ -51,13 +50,16 @@ public final class ReadPlan {
     this.expiry = expiry;
     Schema schema = expiry.schema();
     times = selection.timesIn(schema);
-    selection.requiredFamilies().forEach(schema::named);
+    for (String name : selection.requiredFamilies()) {
+      schema.named(name);
+    }
     if (selection.families().isEmpty() && selection.columns().isEmpty()) {
-      schema.families().forEach(family -> parts.put(family.id(), part(family, null)));
+      for (FamilySpec family : schema.families()) {
+        want(family, null);
+      }
     }
     for (String name : selection.families()) {
-      FamilySpec family = schema.named(name);
-      parts.put(family.id(), part(family, null));
+      want(schema.named(name), null);
     }
     int inEveryFamily = 0;
     for (Column column : selection.columns()) {
@@ -69,15 +71,18 @@ public final class ReadPlan {
         throw new InvalidRequestException("too many of the selected columns name no family");
       }
     }
-    partsInOrder = parts.values().toArray(new Part[0]);
   }
 
-  private void want(FamilySpec family, byte[] qualifier) {
-    Part part =
-        parts.computeIfAbsent(
-            family.id(), _ -> part(family, new TreeSet<>(Arrays::compareUnsigned)));
-    if (part.qualifiers() != null) {
-      part.qualifiers().add(qualifier);
+  /** With no qualifier it wants them all, which must be said first. */
+  private void want(FamilySpec family, byte @Nullable [] qualifier) {
+    int at = countBelow(family.id());
+    if (at == parts.size() || parts.get(at).family().id() != family.id()) {
+      parts.add(
+          at, part(family, qualifier == null ? null : new TreeSet<>(Arrays::compareUnsigned)));
+    }
+    NavigableSet<byte[]> wanted = parts.get(at).qualifiers();
+    if (wanted != null && qualifier != null) {
+      wanted.add(qualifier);
     }
   }
 
@@ -111,16 +116,21 @@ public final class ReadPlan {
 
   /** The first wanted family whose id is at least {@code family}. */
   @Nullable Part partFrom(int family) {
+    int at = countBelow(family);
+    return at < parts.size() ? parts.get(at) : null;
+  }
+
+  private int countBelow(int family) {
     int low = 0;
-    for (int high = partsInOrder.length; low < high; ) {
+    for (int high = parts.size(); low < high; ) {
       int middle = (low + high) >>> 1;
-      if (partsInOrder[middle].family().id() < family) {
+      if (parts.get(middle).family().id() < family) {
         low = middle + 1;
       } else {
         high = middle;
       }
     }
-    return low < partsInOrder.length ? partsInOrder[low] : null;
+    return low;
   }
 
   boolean takesEveryColumnOf(Part part) {
@@ -140,11 +150,13 @@ public final class ReadPlan {
   /** Expired puts are in demand: a read must know that it has hidden them. */
   void narrow(List<CellCursor> sources) {
     long families = selection.families().isEmpty() && selection.columns().isEmpty() ? -1 : 0;
-    for (int family : parts.keySet()) {
-      families |= CellBounds.bitOf(family);
+    for (int i = 0; i < parts.size(); i++) {
+      families |= CellBounds.bitOf(parts.get(i).family().id());
     }
     var demand = new CellDemand(families, times.first());
-    sources.forEach(it -> it.narrowTo(demand));
+    for (int i = 0; i < sources.size(); i++) {
+      sources.get(i).narrowTo(demand);
+    }
   }
 
   public Expiry expiry() {
@@ -153,7 +165,7 @@ public final class ReadPlan {
 
   /** Differs whenever the selected families or their limits do. Not cheap. */
   public long fingerprint() {
-    return expiry.fingerprint(parts.keySet());
+    return expiry.fingerprint(parts.stream().map(it -> it.family().id()).collect(toSet()));
   }
 
   /** Whether a put is too old to be returned, and so the rest of its column too. */
