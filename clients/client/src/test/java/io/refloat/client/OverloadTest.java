@@ -10,6 +10,7 @@ import io.refloat.client.RefloatException.Code;
 import io.refloat.client.RefloatException.Effect;
 import io.refloat.client.ScriptedCluster.Server;
 import io.refloat.protocol.access.OnBehalfOf;
+import io.refloat.protocol.data.Advice;
 import io.refloat.protocol.data.Origin;
 import io.refloat.protocol.data.Outcome;
 import io.refloat.protocol.data.Refusal;
@@ -83,6 +84,88 @@ class OverloadTest {
           assertThat(table.get("another kind")).isEmpty();
           driver.sleep(HINT);
           assertThat(table.writeAllAsync(puts(1_000))).allMatch(it -> it.join().applied());
+        });
+  }
+
+  @Test
+  void anAnswerCanSetThatShareAndTheNextCanLiftIt() {
+    run(
+        (driver, table, server) -> {
+          advise(server, 200, Duration.ZERO);
+          table.write(put("first"));
+          advise(server, 1_000, Duration.ZERO);
+
+          var writes = table.writeAllAsync(puts(1_000));
+          driver.sleep(ofMillis(100));
+
+          assertThat(writes.stream().filter(CompletableFuture::isCompletedExceptionally).count())
+              .isBetween(750L, 850L);
+          assertThat(table.writeAllAsync(puts(1_000))).allMatch(it -> it.join().applied());
+        });
+  }
+
+  @Test
+  void theShareHoldsWhileTheServerIsTooBusyToRenewIt() {
+    run(
+        (driver, table, server) -> {
+          advise(server, 200, Duration.ZERO);
+          table.write(put("first"));
+          server.node.pause();
+          var _ = table.writeAllAsync(puts(100));
+          driver.sleep(HINT.multipliedBy(2));
+
+          var writes = table.writeAllAsync(puts(100));
+
+          assertThat(writes.stream().filter(CompletableFuture::isDone))
+              .hasSizeGreaterThan(60)
+              .allSatisfy(write -> assertRefused(write, HINT));
+        });
+  }
+
+  @Test
+  void aBacklogThatTheServerWouldShedIsRefusedUnsent() {
+    run(
+        (driver, table, server) -> {
+          server.creditBytes = 1;
+          table.write(put("credit"));
+          server.requests.clear();
+          server.node.pause();
+          var writes = table.awaited().writeAllAsync(puts(100));
+          driver.sleep(ofSeconds(1));
+          advise(server, 1_000, ofMillis(500));
+          server.node.resume();
+          driver.sleep(ofMillis(100));
+
+          assertThat(server.changes()).hasSize(1);
+          assertThat(writes.subList(1, 100)).allSatisfy(write -> assertRefused(write, HINT));
+        });
+  }
+
+  @Test
+  void aWriteThatHasWaitedForItsShardPassesTheBacklogOfItsHeir() {
+    Simulation.run(
+        1,
+        simulation -> {
+          var cluster = new ScriptedCluster(simulation);
+          Server dead = cluster.addServer();
+          Server heir = cluster.addServer();
+          cluster.assign(1, "", "m", dead);
+          cluster.assign(2, "m", "", heir);
+          Table table = cluster.table().awaited();
+          heir.creditBytes = 1;
+          table.write(put("warm"));
+          dead.node.pause();
+          heir.node.pause();
+          var _ = table.writeAllAsync(puts(100));
+          var orphan = table.writeAsync(put("a"));
+          simulation.driver().sleep(ofMillis(100));
+
+          cluster.assign(1, "", "m", heir);
+          simulation.driver().sleep(ofMillis(500));
+          heir.node.resume();
+          orphan.join();
+
+          assertThat(heir.changes()).hasSizeLessThan(10);
         });
   }
 
@@ -267,6 +350,15 @@ class OverloadTest {
     assertThat(refusal.code()).isEqualTo(Code.OVERLOADED);
     assertThat(refusal.effect()).isEqualTo(Effect.NONE);
     assertThat(refusal.retryAfter().orElseThrow()).isCloseTo(about, ofMillis(20));
+  }
+
+  private static void advise(Server server, int wantedPerMille, Duration futileAfter) {
+    var advice =
+        Advice.newBuilder()
+            .setWantedPerMille(wantedPerMille)
+            .setFutileAfterMillis((int) futileAfter.toMillis())
+            .setLastsMillis((int) HINT.toMillis());
+    server.progress = it -> it.setAdvice(advice);
   }
 
   private static Outcome shed(int wantedPerMille) {

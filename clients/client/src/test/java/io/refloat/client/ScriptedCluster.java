@@ -178,6 +178,7 @@ final class ScriptedCluster {
     final List<WriteRequest> requests = new ArrayList<>();
     Function<Change, Outcome> onChange = _ -> Outcome.getDefaultInstance();
     int creditBytes;
+    UnaryOperator<Progress.Builder> progress = it -> it;
     int clusterVersion;
 
     /** Unless this is zero, patient writes are answered on its next multiple. */
@@ -236,7 +237,10 @@ final class ScriptedCluster {
       return WriteReply.newBuilder()
           .addAllOutcomes(request.getChangesList().stream().map(onChange).toList())
           .setProgress(
-              Progress.newBuilder().setCreditBytes(creditBytes).setClusterVersion(clusterVersion))
+              progress
+                  .apply(Progress.newBuilder())
+                  .setCreditBytes(creditBytes)
+                  .setClusterVersion(clusterVersion))
           .build();
     }
   }

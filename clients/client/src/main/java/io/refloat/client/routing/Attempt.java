@@ -54,6 +54,11 @@ final class Attempt {
     return troubles.equals(Troubles.NONE);
   }
 
+  /** Whether it was held up, and yet has never been told to back off by its present server. */
+  boolean hasWaitedForItsShard() {
+    return troubles.hasDetoured() && troubles.pauses() == 0;
+  }
+
   Address server() {
     return Objects.requireNonNull(route.server);
   }

@@ -32,7 +32,7 @@ final class Gathering {
   boolean absorbs(List<Attempt> attempts, long nowNanos) {
     long more = 0;
     for (Attempt attempt : attempts) {
-      if (!attempt.request.laneKey.equals(lane)) {
+      if (!attempt.request.laneKey.equals(lane) || (attempt.hasWaitedForItsShard() && !lingers)) {
         return false;
       }
       more += attempt.request.bytes;

@@ -1,11 +1,16 @@
 package io.refloat.client.routing;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.refloat.protocol.Limits;
 import io.refloat.protocol.access.OnBehalfOf;
+import io.refloat.protocol.data.Advice;
+import io.refloat.protocol.data.Progress;
 import io.refloat.protocol.data.Refusal;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -22,26 +27,103 @@ final class Rations {
     }
   }
 
-  private record Ration(int perMille, long untilNanos) {}
+  /**
+   * A server that is too busy to answer cannot renew its advice. So that also holds while a call
+   * that was made under it is unanswered, until {@code awaitedUntilNanos}.
+   */
+  private record Ration(
+      int perMille, long futileAfterNanos, long untilNanos, long awaitedUntilNanos) {
+    Ration awaitedUntil(long nanos) {
+      return new Ration(perMille, futileAfterNanos, untilNanos, nanos);
+    }
 
-  private final Map<Key, Ration> rations = new ConcurrentHashMap<>();
+    boolean isOverAt(long nowNanos) {
+      return nowNanos - untilNanos >= 0 && nowNanos - awaitedUntilNanos >= 0;
+    }
 
-  /** The server has shed this request. Returns when its advice ends. */
-  long heard(Request request, Refusal shed, long nowNanos) {
-    long until = nowNanos + TimeUnit.MILLISECONDS.toNanos(shed.getRetryAfterMillis());
-    rations.values().removeIf(it -> nowNanos - it.untilNanos >= 0);
-    rations.put(new Key(request), new Ration(shed.getWantedPerMille(), until));
-    return until;
+    Duration hintAt(long nowNanos) {
+      return untilNanos - nowNanos > 0 ? Duration.ofNanos(untilNanos - nowNanos) : OVERDUE_HINT;
+    }
   }
 
-  /** Null if the server wants this new request. Otherwise, how long its ration lasts. */
+  private static final Duration OVERDUE_HINT = Duration.ofSeconds(1);
+
+  /** Read by any thread, and added to only on that of the server's queue. */
+  private final Map<Key, Ration> rations = new ConcurrentHashMap<>();
+
+  private final LongConsumer mayRefuseUntil;
+
+  Rations(LongConsumer mayRefuseUntil) {
+    this.mayRefuseUntil = mayRefuseUntil;
+  }
+
+  /** A call has left whose first request is this one. */
+  void sent(Request request, long nowNanos) {
+    Ration ration = rationOf(request, nowNanos);
+    if (ration != null) {
+      keep(request, ration.awaitedUntil(nowNanos + Limits.CALL_TIMEOUT.toNanos()), nowNanos);
+    }
+  }
+
+  /** A part of that call's reply has come. */
+  void heard(Request request, Progress progress, long nowNanos) {
+    if (progress.hasAdvice()) {
+      Advice advice = progress.getAdvice();
+      long until = nowNanos + MILLISECONDS.toNanos(advice.getLastsMillis());
+      long futileAfter = MILLISECONDS.toNanos(advice.getFutileAfterMillis());
+      keep(request, new Ration(advice.getWantedPerMille(), futileAfter, until, until), nowNanos);
+    } else {
+      Ration ration = rationOf(request, nowNanos);
+      if (ration != null) {
+        keep(request, ration.awaitedUntil(nowNanos), nowNanos);
+      }
+    }
+  }
+
+  /** The server has shed this request. An older one gives its advice only so. */
+  void shed(Request request, Refusal shed, long nowNanos) {
+    long until = nowNanos + MILLISECONDS.toNanos(shed.getRetryAfterMillis());
+    Ration known = rationOf(request, nowNanos);
+    long futileAfter = known == null ? 0 : known.futileAfterNanos;
+    keep(request, new Ration(shed.getWantedPerMille(), futileAfter, until, until), nowNanos);
+  }
+
+  /** Null if the server wants this new request. Otherwise, when to try again. */
   @Nullable Duration refusalOf(Request request, long nowNanos, RandomGenerator random) {
-    Ration ration = rations.get(new Key(request));
-    if (ration == null || nowNanos - ration.untilNanos >= 0) {
+    Ration ration = rationOf(request, nowNanos);
+    return ration == null || random.nextInt(1_000) < ration.perMille
+        ? null
+        : ration.hintAt(nowNanos);
+  }
+
+  /** The same for one that is about to leave, and that the server would shed for its wait. */
+  @Nullable Duration refusalAtItsTurn(Attempt attempt, long nowNanos) {
+    Ration ration = rationOf(attempt.request, nowNanos);
+    return ration == null
+            || ration.futileAfterNanos == 0
+            || attempt.troubles.hasDetoured()
+            || nowNanos - attempt.request.admittedNanos <= ration.futileAfterNanos
+        ? null
+        : ration.hintAt(nowNanos);
+  }
+
+  private @Nullable Ration rationOf(Request request, long nowNanos) {
+    if (rations.isEmpty()) {
       return null;
     }
-    return random.nextInt(1_000) < ration.perMille
-        ? null
-        : Duration.ofNanos(ration.untilNanos - nowNanos);
+    var key = new Key(request);
+    Ration ration = rations.get(key);
+    if (ration != null && ration.isOverAt(nowNanos)) {
+      rations.remove(key, ration);
+      return null;
+    }
+    return ration;
+  }
+
+  private void keep(Request request, Ration ration, long nowNanos) {
+    mayRefuseUntil.accept(ration.awaitedUntilNanos);
+    if (rations.put(new Key(request), ration) == null) {
+      rations.values().removeIf(it -> it.isOverAt(nowNanos));
+    }
   }
 }

@@ -98,7 +98,7 @@ final class ReplyReader implements Setback.Lessons {
   public boolean mayRetryShed(Attempt attempt, Refusal refusal) {
     Request request = attempt.request;
     long now = router.environment.nanos();
-    router.queues.mayRefuseUntil(rations.heard(request, refusal, now));
+    rations.shed(request, refusal, now);
     long left = router.timeout.toNanos() - (now - request.beganNanos());
     // With less left than it has to wait, a retry would turn a plain refusal into a doubt.
     return left > 2 * TimeUnit.MILLISECONDS.toNanos(refusal.getRetryAfterMillis())

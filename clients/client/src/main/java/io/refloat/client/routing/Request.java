@@ -82,7 +82,7 @@ final class Request {
     boolean readsRow = body instanceof Change change && readsRow(change);
     boolean isBulky = bytes >= Limits.BULKY_REQUEST_BYTES;
     boolean isPatient = kind == RequestKind.WRITE && manner == Manner.PATIENT && !isBulky;
-    this.laneKey = new SendQueue.Key(kind, behalf, table, readsRow, isBulky, isPatient);
+    this.laneKey = new SendQueue.Key(kind, behalf, table, readsRow, isBulky, isPatient, false);
   }
 
   static Request scan(

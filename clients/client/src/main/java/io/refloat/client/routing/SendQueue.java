@@ -17,6 +17,8 @@ final class SendQueue {
    * other table, and neither changes that wait for their rows nor bulky ones that wait for room
    * hold up a put. Nor does a write that may wait for its server's beat hold up one that may not. A
    * call has one caller, so each of a gateway's has its own lanes.
+   *
+   * @param passes whether it is for retries that go past the backlog of the lane that is like it
    */
   record Key(
       RequestKind kind,
@@ -24,7 +26,12 @@ final class SendQueue {
       String table,
       boolean readsRow,
       boolean bulky,
-      boolean patient) {}
+      boolean patient,
+      boolean passes) {
+    Key passing() {
+      return new Key(kind, behalf, table, readsRow, bulky, patient, true);
+    }
+  }
 
   static final int FULL_BATCH_BYTES = 2 << 20;
 
@@ -162,6 +169,11 @@ final class SendQueue {
     return bytes;
   }
 
+  /** One that was queued has been refused here after all, so it adds nothing to the load. */
+  void withdrawOffer() {
+    offered = Math.max(offered - 1, 0);
+  }
+
   int takeOffered() {
     int since = offered;
     offered = 0;
@@ -171,6 +183,12 @@ final class SendQueue {
   /** Whether the server's credit allows more. */
   boolean hasRoom() {
     return unansweredBytes < creditBytes;
+  }
+
+  /** Whether the server wants no more for now, and what waits here waits only for that. */
+  boolean isBackedUp(long nowNanos) {
+    return (!hasRoom() || heldBackNanos(nowNanos) > 0)
+        && !(hasQueued() && oldest().hasWaitedForItsShard());
   }
 
   /** A call has had its first reply, or has failed. */

@@ -76,6 +76,17 @@ final class ServerBatcher {
     return lanes.computeIfAbsent(request.laneKey, SendQueue::new);
   }
 
+  /**
+   * One that has waited for its shard does not also wait out a backlog that the heir had before.
+   * Bulky ones keep their order, since the later would take the room of the earlier.
+   */
+  SendQueue laneFor(Attempt attempt, long nowNanos) {
+    SendQueue usual = laneFor(attempt.request);
+    return attempt.hasWaitedForItsShard() && !usual.key.bulky() && usual.isBackedUp(nowNanos)
+        ? lanes.computeIfAbsent(usual.key.passing(), SendQueue::new)
+        : usual;
+  }
+
   Collection<SendQueue> lanes() {
     return lanes.values();
   }

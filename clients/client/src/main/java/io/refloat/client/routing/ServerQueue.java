@@ -3,6 +3,7 @@ package io.refloat.client.routing;
 import io.refloat.client.routing.RequestEvent.Leaving;
 import io.refloat.client.routing.RequestEvent.Plain;
 import io.refloat.client.routing.RequestEvent.SetBack;
+import io.refloat.client.routing.RequestEvent.TurnedAway;
 import io.refloat.client.routing.RequestMachine.Action;
 import io.refloat.environment.Callbacks;
 import io.refloat.protocol.Address;
@@ -36,7 +37,7 @@ final class ServerQueue {
   private final PeerThread thread;
   private final Queue<Consumer<Turn>> mail = new ConcurrentLinkedQueue<>();
   private final Wakes wakes;
-  private final Rations rations = new Rations();
+  private final Rations rations;
   private final ReplyReader replies;
   private volatile long lastTurnNanos;
   private volatile boolean isBusy;
@@ -59,6 +60,7 @@ final class ServerQueue {
     this.server = server;
     this.thread = thread;
     wakes = new Wakes(router.environment, thread, this::readMail);
+    rations = new Rations(until -> router.queues.mayRefuseUntil(until));
     replies = new ReplyReader(router, rations);
     lastTurnNanos = router.environment.nanos();
   }
@@ -219,8 +221,9 @@ final class ServerQueue {
   }
 
   private void takeIn(List<Attempt> attempts, Turn turn) {
+    long now = router.environment.nanos();
     if (isRetired) {
-      router.queues.add(server, attempts, router.environment.nanos());
+      router.queues.add(server, attempts, now);
       return;
     }
     for (Attempt attempt : attempts) {
@@ -229,7 +232,7 @@ final class ServerQueue {
         turn.apply(attempt.request, Plain.ROUTE);
       }
       if (attempt.counts()) {
-        batcher.laneFor(attempt.request).add(attempt);
+        batcher.laneFor(attempt, now).add(attempt);
       }
     }
   }
@@ -271,12 +274,11 @@ final class ServerQueue {
       timesEmptySeen = tally.timesEmpty();
       batcher.endPause(); // a client that has had all its answers does not wait with its next batch
     }
-    List<ServerBatcher.Call> due =
-        batcher.takeCalls(
-            now, pace, attempt -> turn.apply(attempt.request, new Leaving(attempt)) == Action.SEND);
+    List<ServerBatcher.Call> due = batcher.takeCalls(now, pace, it -> leaves(it, now, turn));
     for (ServerBatcher.Call call : due) {
       var sent = new SentCall(call, now);
       calls.add(sent);
+      rations.sent(call.attempts().get(0).request, now);
       RequestKind.Batch batch = router.outstanding.batchFor(server, call, tally, router.timeout);
       listen(sent, batch.longestCall(), router.calls.send(call.kind(), batch));
     }
@@ -288,6 +290,16 @@ final class ServerQueue {
       }
       router.queues.tickIn(nanosUntilDue(now, false), now);
     }
+  }
+
+  private boolean leaves(Attempt attempt, long now, Turn turn) {
+    Duration rationed = rations.refusalAtItsTurn(attempt, now);
+    if (rationed == null) {
+      return turn.apply(attempt.request, new Leaving(attempt)) == Action.SEND;
+    }
+    attempt.lane().withdrawOffer();
+    turn.apply(attempt.request, new TurnedAway(attempt, Setback.rationed(rationed)));
+    return false;
   }
 
   private void listen(SentCall sent, Duration longest, CompletableFuture<RequestKind.Reply> part) {
@@ -304,6 +316,8 @@ final class ServerQueue {
     boolean isFirst = !sent.isHeardOf();
     if (reply != null) {
       noteConnected();
+      Request first = sent.call.attempts().get(0).request;
+      rations.heard(first, reply.progress(), router.environment.nanos());
     }
     noteHeard(sent);
     if (reply == null || !sent.take(reply, (attempt, it) -> replies.read(attempt, it, turn))) {

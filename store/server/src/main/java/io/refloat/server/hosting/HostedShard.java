@@ -1,6 +1,7 @@
 package io.refloat.server.hosting;
 
 import com.google.protobuf.ByteString;
+import io.refloat.protocol.Limits;
 import io.refloat.protocol.control.Close;
 import io.refloat.protocol.control.Flush;
 import io.refloat.shard.Shard;
@@ -136,6 +137,13 @@ public final class HostedShard {
   /** Whether it is being loaded from what a dead server left. */
   public boolean isInheriting() {
     return isOpening() && loaded == null && !assignment.bequests().isEmpty();
+  }
+
+  /** Whether it comes from a dead server, and callers may still be coming back from its outage. */
+  public boolean isNewlyInherited() {
+    return !assignment.bequests().isEmpty()
+        && (isOpening()
+            || host.lifetime().environment().since(openedNanos).compareTo(Limits.CALL_TIMEOUT) < 0);
   }
 
   /** Whether work on this shard that nobody waits for has become pointless. */

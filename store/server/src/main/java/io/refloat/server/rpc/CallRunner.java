@@ -124,7 +124,7 @@ final class CallRunner<A> {
                 : beginWaiting(
                     new Group(context, scheduler.meter(deadline, flow), wereHeld), indexes, flow);
     long due = operations.goesFirst() ? arrivedNanos : deadline.nanos();
-    scheduler.await(flow, due, deadline, work, drop);
+    scheduler.await(flow, admission.placeInLine(due), deadline, work, drop);
   }
 
   /** They are all of one row, so they share the blocks that the first of them has fetched. */
@@ -210,7 +210,7 @@ final class CallRunner<A> {
     void queue() {
       boolean first = count == 0 || operations.goesFirst();
       long due = first ? arrivedNanos : deadlineNanos(indexAt.applyAsInt(0));
-      scheduler.compute(nextFlow(), due, () -> run(false));
+      scheduler.compute(nextFlow(), admission.placeInLine(due), () -> run(false));
     }
 
     private Flow nextFlow() {

@@ -13,6 +13,7 @@ import io.refloat.protocol.Network;
 import io.refloat.protocol.Routes;
 import io.refloat.protocol.TrackedReply;
 import io.refloat.protocol.access.OnBehalfOf;
+import io.refloat.protocol.data.Advice;
 import io.refloat.protocol.data.DataGrpc;
 import io.refloat.protocol.data.Origin;
 import io.refloat.protocol.data.Outcome;
@@ -115,6 +116,12 @@ public final class DataService {
     @Override
     public int timeoutMillis(int index) {
       return operations.item(index).timeoutMillis();
+    }
+
+    @Override
+    public boolean isNewlyInherited(int index) {
+      HostedShard hosted = desk.shards().find(new HostedShardId(operations.item(index).shardId()));
+      return hosted != null && hosted.isNewlyInherited();
     }
 
     @Override
@@ -372,7 +379,9 @@ public final class DataService {
 
   private Progress.Builder loadOf(Admission admission) {
     Flow flow = admission.firstFlow();
-    return Progress.newBuilder()
+    Advice advice = admission.advice();
+    var progress = Progress.newBuilder();
+    return (advice == null ? progress : progress.setAdvice(advice))
         .setClusterVersion(version.activeAtLeast().number())
         .setIsAlone(time.isAlone())
         .setCreditBytes(admission.creditWithin(scheduler.credit(flow)));

@@ -1,8 +1,10 @@
 package io.refloat.server.scheduling;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.protobuf.ByteString;
+import io.refloat.protocol.data.Advice;
 import io.refloat.protocol.data.Origin;
 import io.refloat.protocol.data.Refusal;
 import java.time.Duration;
@@ -26,6 +28,11 @@ public final class Admission {
           .setHoldBack(true)
           .build();
 
+  private static final Duration LONGEST_PAUSE = Duration.ofSeconds(1);
+
+  /** Longer than any timeout. The calls that have it keep their own order. */
+  private static final Duration HEAD_START = Duration.ofDays(60);
+
   private static final Duration WHEN_NONE_IS_GIVEN = Duration.ofMinutes(1);
 
   /** What the door must know of a call. */
@@ -36,6 +43,11 @@ public final class Admission {
 
     /** As it is on the wire, where 0 means that none was given. */
     int timeoutMillis(int index);
+
+    /** Whether its shard has only just come here from a dead server. */
+    default boolean isNewlyInherited(int index) {
+      return false;
+    }
 
     /** Of a get or a change. It is asked of very few items. */
     default @Nullable ByteString rowOf(int index) {
@@ -65,6 +77,9 @@ public final class Admission {
   private final @Nullable CallLimits limits;
   private final boolean isHasty;
 
+  /** A backlog that an heir had before must not prolong the outage of its new shards. */
+  private final boolean endsAnOutage;
+
   /** Each once, the first item's first. */
   private final List<Flow> flows;
 
@@ -92,6 +107,7 @@ public final class Admission {
     int count = call.items.count();
     // The last is the newest, so it is the least likely to have spent its time elsewhere.
     isHasty = count > 0 && isHasty(call.origin, count - 1, call.items.timeoutMillis(count - 1));
+    endsAnOutage = endsAnOutage(call);
     Flow first = known.of(call.caller, count == 0 ? 0 : call.items.tableOf(0));
     flowByItem = flowsIfMixed(call, first, known);
     flows = flowByItem == null ? List.of(first) : Arrays.stream(flowByItem).distinct().toList();
@@ -100,7 +116,7 @@ public final class Admission {
     }
     noteOffer();
     shedWhatHasWaited();
-    held = count > 0 && refused == count ? null : room.tryTake(flows, call.heapBytes);
+    held = count > 0 && refused == count ? null : room.tryTake(flows, call.heapBytes, endsAnOutage);
     if (held == null || flowByItem != null) {
       refuseWhatHasNoRoom();
     }
@@ -158,10 +174,17 @@ public final class Admission {
 
   /** For an item that is about to begin, and has waited for nothing but its turn. */
   public @Nullable Refusal refusalAtItsTurn(int index, long nowNanos) {
-    long before = waitedBeforeNanos(index);
-    return before < 0
-        ? null
-        : watchOf(flowOf(index)).refusalAfter(before + nowNanos - arrivedNanos, nowNanos);
+    return refusalOf(index, true, nowNanos);
+  }
+
+  /** For the call's replies. Null unless its first item's flow is, or has just been, overloaded. */
+  public @Nullable Advice advice() {
+    return watchOf(firstFlow()).adviceOn(call.kind);
+  }
+
+  /** The call's place in its flow's lines, for work that is otherwise due then. */
+  public long placeInLine(long dueNanos) {
+    return endsAnOutage ? dueNanos - HEAD_START.toNanos() : dueNanos;
   }
 
   /** The first item's, or one for no table. */
@@ -284,6 +307,15 @@ public final class Admission {
     return MILLISECONDS.toNanos(said - 1);
   }
 
+  private static boolean endsAnOutage(Call call) {
+    for (int index = 0; index < call.items.count(); index++) {
+      if (waitedNanos(call.origin, index) < 0 && call.items.isNewlyInherited(index)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private static Flow @Nullable [] flowsIfMixed(Call call, Flow first, Flows known) {
     Flow[] byItem = null;
     Flow last = first;
@@ -326,18 +358,43 @@ public final class Admission {
       return;
     }
     for (int index = 0; index < call.items.count(); index++) {
-      Refusal shed = refusalAtItsTurn(index, arrivedNanos);
+      Refusal shed = refusalOf(index, false, arrivedNanos);
       if (shed != null) {
         refuse(index, shed);
       }
     }
   }
 
+  private @Nullable Refusal refusalOf(int index, boolean isItsTurn, long nowNanos) {
+    long before = waitedBeforeNanos(index);
+    long waited = before + nowNanos - arrivedNanos;
+    return before < 0
+        ? null
+        : watchOf(flowOf(index)).refusalAfter(call.kind, waited, isItsTurn, nowNanos);
+  }
+
+  /**
+   * Each try costs the server the parsing of a whole call, so callers who came back every few
+   * milliseconds would take the processors from the very queue that they wait for.
+   */
+  private static Refusal noRoom(Flow flow) {
+    long pause = Math.min(flow.queueNanos() / 4, LONGEST_PAUSE.toNanos());
+    int millis = (int) NANOSECONDS.toMillis(pause);
+    return millis <= NO_ROOM.getRetryAfterMillis()
+        ? NO_ROOM
+        : NO_ROOM.toBuilder().setRetryAfterMillis(millis).build();
+  }
+
   private void refuseWhatHasNoRoom() {
+    Refusal noRoom = null;
     for (int index = 0; index < call.items.count(); index++) {
       if (refusalAtTheDoor(index) == null
-          && (held == null || room.isFullFor(flowOf(index), held.bytesEach()))) {
-        refuse(index, NO_ROOM);
+          && (held == null || room.isFullFor(flowOf(index), held.bytesEach(), endsAnOutage))) {
+        if (noRoom == null) {
+          noRoom = noRoom(flowOf(index));
+          watchOf(flowOf(index)).lackedRoom();
+        }
+        refuse(index, noRoom);
       }
     }
   }

@@ -43,15 +43,20 @@ final class Arrears {
   private long servedAgain;
   private long longestWaitNanos;
   private long timeoutNanos;
+  private boolean lackedRoom;
 
   // Items a nanosecond.
   private double rate;
   private double peakRate;
 
+  private double shareServed = 1;
   private double stoodNanos;
 
   /** Items. */
   private double behind;
+
+  /** The same at the least patience, and only for a load that it has never carried. */
+  private double flood;
 
   Arrears(long nowNanos) {
     beganNanos = nowNanos;
@@ -60,6 +65,17 @@ final class Arrears {
   /** Of new requests, wherever they now wait. */
   void offered(long items) {
     offered += items;
+  }
+
+  /** The flow's queue has filled its share of the memory, and a call was sent back. */
+  void lackedRoom() {
+    lackedRoom = true;
+  }
+
+  /** What is being shed will never be served. */
+  void writeOff() {
+    behind = 0;
+    flood = 0;
   }
 
   /** Says whether the flow is overloaded, which it can find only at the end of a period. */
@@ -80,6 +96,7 @@ final class Arrears {
     served = 0;
     servedAgain = 0;
     longestWaitNanos = 0;
+    lackedRoom = false;
     return isOverloaded;
   }
 
@@ -99,10 +116,16 @@ final class Arrears {
     return rate;
   }
 
+  /** What part of the last period's offer that rate is. */
+  double shareServed() {
+    return shareServed;
+  }
+
   private boolean judge(double length) {
     double servedRate = (double) served / length;
     double offeredRate = (double) offered / length;
     rate += (servedRate - rate) * (peakRate == 0 ? 1 : Math.min(length / RATE_MEMORY_NANOS, 1));
+    shareServed = rate / Math.max(offeredRate, rate);
     peakRate = Math.max(rate, peakRate * Math.max(1 - length / PEAK_MEMORY_NANOS, 0));
     boolean isBacklog = servedAgain > served / 2;
     boolean stands = isBacklog || longestWaitNanos >= HARMLESS_WAIT_NANOS;
@@ -111,7 +134,7 @@ final class Arrears {
     boolean mayPass = stoodNanos <= PASSES_WITHIN_NANOS;
     // An outage's backlog is no sign either, unless it lasts: overload too makes calls get lost.
     if (!stands || (isBacklog && mayPass)) {
-      behind = 0;
+      writeOff();
       return false;
     }
     double able = Math.max(peakRate, servedRate);
@@ -121,12 +144,17 @@ final class Arrears {
             : Math.max(offeredRate - able, 0)
                 + WEIGHT_OF_A_SHORTFALL * (Math.min(offeredRate, able) - servedRate);
     double patience = (double) patienceNanos(timeoutNanos);
-    double most = able * patience;
-    // In items, since times at rates that vary would not add up to nothing over a stall and its
-    // burst.
-    behind =
-        Math.clamp(behind + Math.min(excessRate * length, most / (FEWEST_PERIODS - 0.5)), 0, most);
+    behind = plus(behind, excessRate * length, able * patience);
+    double mostFlood = able * (double) LEAST_PATIENCE_NANOS;
+    flood = plus(flood, (offeredRate - able) * length, mostFlood);
     double longEnough = Math.min(patience, (double) timeoutNanos / 2) / (mayPass ? 2 : 1);
-    return behind >= most && (double) longestWaitNanos >= longEnough;
+    // Calls that are sent back come again, and soon take all that the network's threads can do.
+    return (behind >= able * patience && (double) longestWaitNanos >= longEnough)
+        || (lackedRoom && flood >= mostFlood);
+  }
+
+  /** In items, since times at rates that vary would not add up to 0 over a stall and its burst. */
+  private static double plus(double items, double more, double most) {
+    return Math.clamp(items + Math.min(more, most / (FEWEST_PERIODS - 0.5)), 0, most);
   }
 }

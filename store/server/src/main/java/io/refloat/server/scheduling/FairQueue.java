@@ -38,6 +38,7 @@ final class FairQueue {
     private final Flow flow;
     private final Queue<Waiting> tasks = new PriorityQueue<>(1);
     private volatile boolean hasWaiting;
+    private volatile long lastWaitNanos;
     private int running;
 
     // Fixed while it is among those that wait.
@@ -50,6 +51,11 @@ final class FairQueue {
 
     boolean hasWaiting() {
       return hasWaiting;
+    }
+
+    /** How long the line is, going by the last task that has left it. Takes no lock. */
+    long waitNanos() {
+      return hasWaiting ? lastWaitNanos : 0;
     }
   }
 
@@ -211,6 +217,7 @@ final class FairQueue {
     waitingLines.remove(line);
     Waiting first = line.tasks.remove();
     waiting--;
+    line.lastWaitNanos = line.tasks.isEmpty() ? 0 : environment.nanos() - first.sinceNanos;
     if (line.tasks.isEmpty()) {
       line.hasWaiting = false;
       line.flow.callersWaitingLines.decrementAndGet();

@@ -101,6 +101,11 @@ public final class Flow {
         && !refusal.getAskCaller();
   }
 
+  /** How long its work now waits for its turn here. */
+  long queueNanos() {
+    return Math.max(forProcessors.waitNanos(), forStorage.waitNanos());
+  }
+
   boolean mindsWaiting() {
     return caller.priority() != Caller.Priority.LOW;
   }

@@ -3,6 +3,7 @@ package io.refloat.server.scheduling;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.refloat.protocol.data.Advice;
 import io.refloat.protocol.data.Refusal;
 import java.util.EnumMap;
 import java.util.Map;
@@ -41,6 +42,10 @@ final class OverloadWatch {
     }
   }
 
+  synchronized void lackedRoom() {
+    arrears.values().forEach(Arrears::lackedRoom);
+  }
+
   void served(WorkKind kind, Served served, long nowNanos) {
     if (begins(kind, served, nowNanos)) {
       log.warn(
@@ -64,13 +69,25 @@ final class OverloadWatch {
   }
 
   /** For an item that has waited so long, and for nothing but this server. Null if it may go on. */
-  @Nullable Refusal refusalAfter(long waitedNanos, long nowNanos) {
+  @Nullable Refusal refusalAfter(
+      WorkKind kind, long waitedNanos, boolean isItsTurn, long nowNanos) {
     if (!isOverloaded(nowNanos)) {
       return null;
     }
     synchronized (this) {
       Shedding spell = shedding;
-      return spell == null ? null : spell.refusalAfter(waitedNanos);
+      return spell == null ? null : spell.refusalAfter(kind, waitedNanos, isItsTurn, nowNanos);
+    }
+  }
+
+  /** For the callers of work of that kind. Null, with no lock taken, outside a spell. */
+  @Nullable Advice adviceOn(WorkKind kind) {
+    Shedding spell = shedding;
+    if (spell == null) {
+      return null;
+    }
+    synchronized (this) {
+      return spell.adviceOn(kind);
     }
   }
 
@@ -79,9 +96,14 @@ final class OverloadWatch {
     Shedding spell = shedding;
     if (spell != null) {
       spell.served(served.items);
+    }
+    if (spell != null && !spell.isCalm()) {
+      arrearsOf(kind).writeOff();
     } else if (isOverloaded) {
+      // Also in a calm, which overlooks any load below its margin.
       double rate = arrears.values().stream().mapToDouble(Arrears::rate).sum();
-      shedding = new Shedding(rate, Arrears.patienceNanos(served.timeoutNanos), nowNanos);
+      long patience = Arrears.patienceNanos(served.timeoutNanos);
+      shedding = new Shedding(rate, arrearsOf(kind).shareServed(), patience, nowNanos);
     }
     return spell == null && isOverloaded;
   }

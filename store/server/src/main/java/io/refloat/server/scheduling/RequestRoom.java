@@ -28,12 +28,12 @@ final class RequestRoom {
   }
 
   /** Null if there is no room, or none for any of those flows. */
-  synchronized @Nullable Held tryTake(List<Flow> flows, long bytes) {
+  synchronized @Nullable Held tryTake(List<Flow> flows, long bytes, boolean goesFirst) {
     long free = budget.available(Use.REQUEST);
     freeBytes = free;
     boolean anyHasRoom = false;
     for (int i = 0; i < flows.size(); i++) {
-      anyHasRoom |= !isFullFor(flows.get(i), 0);
+      anyHasRoom |= !isFullFor(flows.get(i), 0, goesFirst);
     }
     boolean oversized = isOversized(bytes, free);
     if (!anyHasRoom || (oversized && hasOversizedCall)) {
@@ -58,10 +58,13 @@ final class RequestRoom {
     held.reservation.close();
   }
 
-  /** Whether the flow held its share already, before a call took so much for it. */
-  boolean isFullFor(Flow flow, long takenBytes) {
+  /**
+   * Whether the flow held its share already, before a call took so much for it. For a call that
+   * goes first, the share is two thirds of the room and not half.
+   */
+  boolean isFullFor(Flow flow, long takenBytes, boolean goesFirst) {
     long before = flow.heldBytes - takenBytes;
-    return before > 0 && before >= freeBytes;
+    return before > 0 && before >= (goesFirst ? 2 : 1) * freeBytes;
   }
 
   /** How much more the flow may hold, about. Takes no lock. */

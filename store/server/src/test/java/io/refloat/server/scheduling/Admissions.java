@@ -6,7 +6,13 @@ import io.refloat.protocol.data.Origin;
 public final class Admissions {
   private Admissions() {}
 
-  private record Alike(int count, long table, int timeout) implements Admission.Items {
+  private record Alike(int count, long table, int timeout, boolean isInherited)
+      implements Admission.Items {
+    @Override
+    public boolean isNewlyInherited(int index) {
+      return isInherited;
+    }
+
     @Override
     public long tableOf(int index) {
       return table;
@@ -25,15 +31,26 @@ public final class Admissions {
             Caller.NAMELESS,
             WorkKind.GET,
             Origin.getDefaultInstance(),
-            new Alike(items, 1, 0),
+            new Alike(items, 1, 0, false),
             0,
             heapBytes));
   }
 
   static Admission ofOne(
       RequestScheduler scheduler, Caller caller, long table, Origin origin, int timeoutMillis) {
-    var item = new Alike(1, table, timeoutMillis);
-    return scheduler.admit(new Admission.Call(caller, WorkKind.GET, origin, item, 0, 64));
+    return ofOne(scheduler, caller, table, origin, timeoutMillis, false, 64);
+  }
+
+  static Admission ofOne(
+      RequestScheduler scheduler,
+      Caller caller,
+      long table,
+      Origin origin,
+      int timeoutMillis,
+      boolean isInherited,
+      long heapBytes) {
+    var item = new Alike(1, table, timeoutMillis, isInherited);
+    return scheduler.admit(new Admission.Call(caller, WorkKind.GET, origin, item, 0, heapBytes));
   }
 
   static Flow flowOf(RequestScheduler scheduler, Caller caller, long table) {

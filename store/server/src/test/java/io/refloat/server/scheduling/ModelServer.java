@@ -3,6 +3,7 @@ package io.refloat.server.scheduling;
 import static java.time.Duration.ofMillis;
 
 import io.refloat.environment.Environment;
+import io.refloat.protocol.data.Advice;
 import io.refloat.protocol.data.Origin;
 import io.refloat.protocol.data.Refusal;
 import io.refloat.shard.budget.MemoryBudget;
@@ -21,6 +22,7 @@ final class ModelServer {
   enum End {
     ANSWERED,
     SHED,
+    NO_ROOM,
     REFUSED_IN_THE_CLIENT,
     TIMED_OUT
   }
@@ -36,6 +38,14 @@ final class ModelServer {
 
   /** That every request spends in its client, whatever the load. */
   Duration delay = Duration.ZERO;
+
+  long heapBytesEach = 64;
+
+  /** What a request costs more if it has waited for less than 100 ms, as in a small batch. */
+  Duration surchargeOnThePrompt = Duration.ZERO;
+
+  /** That the last refusal for want of room has asked for. */
+  int lastPauseMillis;
 
   private final Environment node;
   private final RequestScheduler scheduler;
@@ -74,11 +84,12 @@ final class ModelServer {
     }
   }
 
-  /** Follows the advice in refusals, and tries nothing again. */
+  /** Follows the advice in replies, and tries nothing again. */
   final class Client {
     private final Caller caller;
     private final Duration timeout;
     long table = 1;
+    boolean asksAnInheritedShard;
     private int wantedPerMille;
     private double adviceEndsS;
 
@@ -117,7 +128,9 @@ final class ModelServer {
               .addWaited(hasDetoured ? 0 : 1 + (int) delay.toMillis())
               .setOffered(isOffer ? 1 : 0);
       int left = (int) timeout.toMillis();
-      Admission admission = Admissions.ofOne(scheduler, caller, table, origin.build(), left);
+      Admission admission =
+          Admissions.ofOne(
+              scheduler, caller, table, origin.build(), left, asksAnInheritedShard, heapBytesEach);
       Refusal refusal = admission.refusalAtTheDoor(0);
       if (refusal != null) {
         end.complete(heed(refusal));
@@ -126,7 +139,7 @@ final class ModelServer {
       long deadline = admission.deadlineNanos(left);
       scheduler.compute(
           admission.firstFlow(),
-          deadline,
+          admission.placeInLine(deadline),
           () -> {
             End how = serve(admission, deadline);
             admission.release();
@@ -144,14 +157,24 @@ final class ModelServer {
         return End.TIMED_OUT;
       }
       processor.acquireUninterruptibly();
-      pass(serviceTime);
+      boolean isPrompt = node.since(admission.arrivedNanos()).toMillis() < 100;
+      pass(isPrompt ? serviceTime.plus(surchargeOnThePrompt) : serviceTime);
       processor.release();
       admission.firstFlow().charge(Cost.ITEM, node.nanos());
       admission.answered(List.of(0), _ -> null, false, node.nanos());
+      Advice advice = admission.advice();
+      if (advice != null) {
+        wantedPerMille = advice.getWantedPerMille();
+        adviceEndsS = nowS() + advice.getLastsMillis() / 1e3;
+      }
       return node.nanos() - deadlineNanos >= 0 ? End.TIMED_OUT : End.ANSWERED;
     }
 
     private End heed(Refusal refusal) {
+      if (refusal.getHoldBack()) {
+        lastPauseMillis = refusal.getRetryAfterMillis();
+        return End.NO_ROOM;
+      }
       wantedPerMille = refusal.getWantedPerMille();
       adviceEndsS = nowS() + refusal.getRetryAfterMillis() / 1e3;
       return End.SHED;

@@ -46,6 +46,92 @@ class SheddingTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 8, 50})
+  void nearlyAllOfTheExcessIsRefusedInTheClients(int count) {
+    run(
+        (node, server) -> {
+          for (int i = 0; i < count; i++) {
+            Client client = server.new Client(Caller.NAMELESS, USUAL);
+            node.start("client", () -> client.offer(5.0 / count, 30));
+            server.pass(ofMillis(1));
+          }
+          server.pass(ofSeconds(30));
+
+          assertThat(answeredBetween(server, 10, 30)).isGreaterThan(20 * CAPACITY * 9 / 10);
+          assertThat(server.where(it -> it.madeS() > 10 && it.end() == End.SHED).size())
+              .as("refusals that the server had to make itself")
+              .isLessThan(20 * CAPACITY / 10);
+        });
+  }
+
+  @Test
+  void aShortWaitIsNotBoughtWithThroughput() {
+    run(
+        (_, server) -> {
+          server.surchargeOnThePrompt = server.serviceTime;
+          server.new Client(Caller.NAMELESS, USUAL).offer(5, 40);
+
+          assertThat(answeredBetween(server, 10, 40)).isGreaterThan(30 * CAPACITY * 85 / 100);
+        });
+  }
+
+  @Test
+  void aFloodThatFillsTheMemoryIsShedWithinItsFirstSeconds() {
+    run(
+        (_, server) -> {
+          server.heapBytesEach = 128 << 10;
+          server.new Client(Caller.NAMELESS, USUAL).offer(5, 2);
+
+          assertThat(server.ended).anyMatch(it -> it.end() == End.REFUSED_IN_THE_CLIENT);
+        });
+  }
+
+  @Test
+  void aBurstThatFillsItIsNot() {
+    run(
+        (_, server) -> {
+          server.heapBytesEach = 128 << 10;
+          Client client = server.new Client(Caller.NAMELESS, USUAL);
+          client.offer(0.5, 2);
+          IntStream.range(0, 20 * CAPACITY).forEach(_ -> client.make(false));
+          client.offer(0.9, 10);
+
+          assertThat(server.ended).extracting(Request::end).containsOnly(End.ANSWERED, End.NO_ROOM);
+        });
+  }
+
+  @Test
+  void aCallThatFindsNoRoomStaysAwayTheLongerTheLongerTheQueueIs() {
+    run(
+        (_, server) -> {
+          server.heapBytesEach = 128 << 10;
+          Client client = server.new Client(Caller.NAMELESS, USUAL);
+          IntStream.range(0, 20 * CAPACITY).forEach(_ -> client.make(false));
+          assertThat(server.lastPauseMillis).isEqualTo(20);
+
+          server.pass(ofSeconds(2));
+          IntStream.range(0, 20 * CAPACITY).forEach(_ -> client.make(false));
+          assertThat(server.lastPauseMillis).isBetween(450, 500);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {64, 128 << 10})
+  void whatHasWaitedForAnInheritedShardPassesTheHeirsOldBacklog(int heapBytesEach) {
+    run(
+        (_, server) -> {
+          server.heapBytesEach = heapBytesEach;
+          Client bystander = server.new Client(Caller.NAMELESS, USUAL);
+          IntStream.range(0, 20 * CAPACITY).forEach(_ -> bystander.make(false));
+          Client orphan = server.new Client(Caller.NAMELESS, USUAL);
+          orphan.asksAnInheritedShard = true;
+
+          assertThat(orphan.make(true).join()).isEqualTo(End.ANSWERED);
+          assertThat(server.nowS()).isLessThan(0.5);
+        });
+  }
+
   @Test
   void aThousandQuietCallersAreShedToo() {
     run(

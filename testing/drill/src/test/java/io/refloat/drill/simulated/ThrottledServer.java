@@ -14,6 +14,7 @@ import io.refloat.protocol.admin.ServerLocation;
 import io.refloat.protocol.admin.ShardLocation;
 import io.refloat.protocol.admin.WatchMapReply;
 import io.refloat.protocol.admin.WatchMapRequest;
+import io.refloat.protocol.data.Advice;
 import io.refloat.protocol.data.DataGrpc;
 import io.refloat.protocol.data.Outcome;
 import io.refloat.protocol.data.Progress;
@@ -132,6 +133,10 @@ final class ThrottledServer {
         it -> reply.getOutcomes(it).hasRefusal() ? reply.getOutcomes(it).getRefusal() : null,
         false,
         node.nanos());
+    Advice advice = admission.advice();
+    if (advice != null) {
+      reply.getProgressBuilder().setAdvice(advice);
+    }
     admission.release();
     return completedFuture(reply.build());
   }
