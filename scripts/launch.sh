@@ -28,7 +28,10 @@ record_startup_cache() {
   # In a JVM of their own, so that the library which makes them stays out of the cache.
   "$JAVA_HOME/bin/java" "@$root/scripts/jvm.options" -cp "$class_path" io.refloat.cli.Main \
     certs init --dir "$folder/rehearsal/certs" >/dev/null 2>&1 || true
+  # A node compiles at its first call whatever was compiled here, where one JVM does the work of a
+  # whole cluster. So a method must be a hundred times as hot as usual. See journal/decisions/warm-up-work.md.
   "$JAVA_HOME/bin/java" "@$root/scripts/jvm.options" -Xmx1g -XX:+UseG1GC \
+    -XX:Tier3InvocationThreshold=20000 -XX:Tier3MinInvocationThreshold=10000 -XX:Tier3CompileThreshold=200000 \
     -XX:+UnlockDiagnosticVMOptions -XX:-AOTAdapterCaching -XX:AOTCacheOutput="$folder/refloat.aot" \
     -cp "$class_path" io.refloat.cli.AotTrainingRun "$folder/rehearsal" >"$folder/rehearsal.log" 2>&1 || status=$?
   rm -rf "$folder/rehearsal"
