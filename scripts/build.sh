@@ -44,6 +44,7 @@ build_in_turn() {
 gather_build() {
   local folder=$1
   gather_jars "$folder" drillcli && mkdir "$folder/lib/drill" || return 1
+  "$JAVA_HOME/bin/java" "$root/scripts/AddStackMaps.java" "$folder"/lib/picocli-*.jar || return 1
   mv "$folder"/lib/refloat-drillcli-*.jar "$folder/lib/drill"
   copy_jars "$folder/lib/drill" drill simulation && copy_jars "$folder/lib" cli shim
 }
