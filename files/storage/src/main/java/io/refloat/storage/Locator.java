@@ -26,7 +26,12 @@ public final class Locator {
 
   /** The inverse of {@link #toBytes}. */
   public static Locator fromBytes(byte[] bytes) {
-    return bytes.length == 0 ? NONE : new Locator(bytes.clone());
+    return wrap(bytes.clone());
+  }
+
+  /** The same without a copy, so nobody may change the array. */
+  public static Locator wrap(byte[] bytes) {
+    return bytes.length == 0 ? NONE : new Locator(bytes);
   }
 
   /** For a storage: binds what it wants to remember to a name. */

@@ -21,7 +21,7 @@ public final class ClusterDomain implements Domain<ClusterState, ClusterChange, 
   private static final int PREFETCHED_CHANGES = 128;
 
   /** Only written, so that the compiler keeps the reads. */
-  int prefetched;
+  long prefetched;
 
   private final ChangeCodec changes = new ChangeCodec();
   private final ProcedureCodec procedures;

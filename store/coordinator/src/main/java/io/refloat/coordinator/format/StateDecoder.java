@@ -122,8 +122,14 @@ final class StateDecoder {
   }
 
   <T> List<T> list(Function<StateDecoder, T> each) {
+    long size = number();
+    // Nearly all of a log's lists are this short, and a replay's time goes into collecting.
+    if (size == 0 || size == 1) {
+      in.resetSizeCounter();
+      return size == 0 ? List.of() : List.of(each.apply(this));
+    }
     var values = new ArrayList<T>();
-    for (long left = number(); left > 0; left--) {
+    for (long left = size; left > 0; left--) {
       // Protobuf's limit of 2 GB is meant for one message, not for a whole snapshot.
       in.resetSizeCounter();
       values.add(each.apply(this));
@@ -161,7 +167,9 @@ final class StateDecoder {
   }
 
   RowKeyRange range() {
-    return new RowKeyRange(key(), key());
+    RowKey start = key();
+    RowKey end = key();
+    return start.isUnbounded() && end.isUnbounded() ? RowKeyRange.ALL : new RowKeyRange(start, end);
   }
 
   FamilyDescriptor family() {
@@ -220,6 +228,6 @@ final class StateDecoder {
   }
 
   Locator locator() {
-    return Locator.fromBytes(bytes());
+    return Locator.wrap(bytes());
   }
 }

@@ -22,6 +22,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The durable state of the cluster. Only {@link #apply} changes it, at a cost that depends on the
@@ -344,6 +345,10 @@ public final class ClusterState {
 
   public ShardState shard(ShardId id) {
     return slotOf(id).shard;
+  }
+
+  @Nullable ShardSlot findSlot(ShardId id) {
+    return shards.find(id);
   }
 
   private ShardSlot slotOf(ShardId id) {

@@ -78,7 +78,7 @@ public final class FileTotals {
   }
 
   void release(SortedFileRef file) {
-    if (!repeats.remove(file.path())) {
+    if (repeats.isEmpty() || !repeats.remove(file.path())) {
       bytes -= file.bytes();
       if (!adopted.isEmpty()) {
         adopted.remove(file.path());

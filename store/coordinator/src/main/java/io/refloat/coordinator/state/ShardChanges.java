@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** What the changes of single shards do to the state. */
 record ShardChanges(ClusterState state) {
@@ -133,46 +134,54 @@ record ShardChanges(ClusterState state) {
 
   private void changeFiles(ShardState shard, FilesChanged changed) {
     Assignment assignment = shard.assignment().recorded(changed.flushedThrough());
-    List<SortedFileRef> files = release(shard, changed);
+    FileTotals totals = state.table(shard.table()).files();
+    List<SortedFileRef> files = release(shard, changed, totals);
     for (SortedFileRef file : changed.added()) {
       files.add(file.withRange(file.range().clippedTo(shard.range()).orElseThrow()));
-      state.table(shard.table()).files().add(file);
+      totals.add(file);
     }
     ShardContents kept = shard.contents();
-    if (changed.inheritanceFlushed()) {
+    if (changed.inheritanceFlushed() && !kept.bequests().isEmpty()) {
       kept.unflushedPaths().forEach(state.files()::release);
       state.deadLogs().forgetUnneededOf(kept);
       kept = kept.withoutBequests();
     }
-    state.update(shard.with(kept.withFiles(files)).with(assignment));
+    state.update(shard.with(kept.withFiles(files), assignment));
   }
 
-  /** Returns the files that stay. A flush has the write history of those that were cleared. */
-  private List<SortedFileRef> release(ShardState shard, FilesChanged changed) {
+  /** Returns the files that stay, with room for those that come. */
+  private List<SortedFileRef> release(ShardState shard, FilesChanged changed, FileTotals totals) {
     List<SortedFileRef> files = shard.contents().files();
-
+    var kept = new ArrayList<SortedFileRef>(files.size() + changed.added().size());
     if (changed.removed().isEmpty() && shard.assignment().flushedThrough() > 0) {
       // A later flush removes none, and then none need be fetched from memory.
-      return new ArrayList<>(files);
+      kept.addAll(files);
+      return kept;
     }
-    var kept = new ArrayList<SortedFileRef>();
     for (SortedFileRef file : files) {
-      if (file.cleared() ? changed.inheritanceFlushed() : isAmong(file, changed.removed())) {
-        state.release(shard, file);
-      } else {
+      SortedFileRef removal = removalOf(file, changed);
+      if (removal == null) {
         kept.add(file);
+      } else {
+        // The change's copy of the name lies beside the others that will be deleted with it.
+        state.files().release(removal.path());
+        totals.release(file);
       }
     }
     return kept;
   }
 
-  private static boolean isAmong(SortedFileRef file, List<SortedFileRef> removed) {
-    for (SortedFileRef other : removed) {
+  /** Null if the file stays. A flush has the write history of those that were cleared. */
+  private static @Nullable SortedFileRef removalOf(SortedFileRef file, FilesChanged changed) {
+    if (file.cleared()) {
+      return changed.inheritanceFlushed() ? file : null;
+    }
+    for (SortedFileRef other : changed.removed()) {
       if (other.path().equals(file.path()) && other.range().encloses(file.range())) {
-        return true;
+        return other;
       }
     }
-    return false;
+    return null;
   }
 
   private void giveUp(ShardState shard, ClusterChange.ContentsLost lost) {

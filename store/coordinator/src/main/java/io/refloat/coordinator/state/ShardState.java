@@ -109,6 +109,10 @@ public record ShardState(
     return new ShardState(id, table, range, other, assignment, goal, version);
   }
 
+  ShardState with(ShardContents otherContents, Assignment otherAssignment) {
+    return new ShardState(id, table, range, otherContents, otherAssignment, goal, version);
+  }
+
   ShardState with(Assignment other) {
     return new ShardState(id, table, range, contents, other, goal, version);
   }
