@@ -28,6 +28,7 @@ In older pages, "the last round" means the fixes that followed `0c425d1a`.
 - [`twentieth` with a hundred clients](twentieth-with-many-clients.md)
 - [Where the processors of `twentieth` go](twentieth-profiled.md)
 - [Thirty servers at the close](thirty-servers-at-the-close.md), on separate machines
+- [600 servers, with clients](six-hundred-servers-with-clients.md): a tenth, and the full size before and after
 - [Where a recovery's time goes](where-the-time-goes.md), on separate machines
 - [The fleet at full size, at version 12](fleet-at-version-12.md)
 - [The figures at the close](figures-at-the-close.md)
