@@ -101,6 +101,6 @@ These are from the nodes' logs and each member's own.
 - *The last probes were those of the busiest load machines.* The eight that needed over 20 s had at most 2.1 idle cores, and the 18 that needed under 12.7 s at least 3.0.
 - *The last heirs* were on robbed machines. Their threads queued for 3 to 8 s, and the very last had 71 shards.
 
-In the three minutes before the fault, the coordinator called servers slow 206 times and moved 1,983 shards. It evicted servers 16 times, all on three machines that lost up to half of their processors to their hosts.
+In the six minutes before the fault, the coordinator called servers slow 206 times and moved 1,915 shards. It evicted servers 16 times, all on three machines that lost up to half of their processors to their hosts.
 
 The tenth cost 109 core-hours and this cluster 309, of which 123 passed before the drill began.
