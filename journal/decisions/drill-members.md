@@ -3,6 +3,7 @@
 The `full` shape needs 2 million writes a second, far more than one process can offer. `rack-loss` was also tied to
 one machine: it sent the signals, read `/proc`, and shared a clock with the coordinator. A minute at full size is costly, so
 the drill had to fail early, never hang, and give its figures before the long scan. [docs/operating/deploying.md](../../docs/operating/deploying.md) has the commands.
+[A later page](drill-on-noisy-machines.md) changes the limit on clocks, the wait for the fault and the fill.
 
 ## One script, and a team of one
 

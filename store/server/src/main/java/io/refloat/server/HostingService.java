@@ -18,6 +18,7 @@ import io.refloat.protocol.control.FetchEditsReply;
 import io.refloat.protocol.control.FetchEditsRequest;
 import io.refloat.protocol.control.HostingGrpc;
 import io.refloat.protocol.control.InspectReply;
+import io.refloat.protocol.control.InspectRequest;
 import io.refloat.protocol.control.PrepareReply;
 import io.refloat.protocol.control.PrepareRequest;
 import io.refloat.protocol.waves.WaveService;
@@ -67,7 +68,7 @@ final class HostingService {
         .add(
             HostingGrpc.getWitnessMethod(),
             _ -> CompletableFuture.completedFuture(process.clock().report()))
-        .addBlocking(HostingGrpc.getInspectMethod(), process.environment(), _ -> inspect());
+        .addBlocking(HostingGrpc.getInspectMethod(), process.environment(), this::inspect);
     WaveService.addTo(
         routes, process.network(), process.environment(), process.settings().timeouts());
   }
@@ -153,7 +154,7 @@ final class HostingService {
                 .build());
   }
 
-  private InspectReply inspect() {
+  private InspectReply inspect(InspectRequest request) {
     ServerCounters counters = process.counters();
     var reply =
         InspectReply.newBuilder()
@@ -175,7 +176,12 @@ final class HostingService {
             .setRequestsRefused(counters.requestsRefused().sum());
     Incarnation incarnation = incarnations.current();
     if (incarnation != null) {
-      incarnation.describe(reply.setInherited(incarnation.inherited()));
+      incarnation.describe(reply);
+      if (request.getDeadCount() > 0) {
+        incarnation.describeInheritance(request.getDeadList(), reply);
+      } else {
+        reply.setInherited(incarnation.inherited());
+      }
     }
     return reply.build();
   }

@@ -35,6 +35,7 @@ import io.refloat.shard.ShardContext;
 import io.refloat.shard.file.BlockCache;
 import io.refloat.storage.LogWriter;
 import io.refloat.storage.StorageProbe;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
@@ -227,6 +228,10 @@ final class Incarnation {
 
   HeirReport inherited() {
     return opener.report();
+  }
+
+  void describeInheritance(List<Long> dead, InspectReply.Builder reply) {
+    opener.describeInheritance(dead, shards.all(), reply);
   }
 
   WalSplitter stretches() {

@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.control.DeadLog;
 import io.refloat.protocol.control.HostingGrpc;
+import io.refloat.protocol.control.InspectReply;
+import io.refloat.protocol.control.InspectRequest;
 import io.refloat.protocol.control.PrepareRequest;
 import io.refloat.protocol.control.ShardCommand;
 import io.refloat.protocol.control.Stretch;
@@ -53,6 +55,11 @@ class EarlyOpensTest {
     void assertWhole() {
       assertThat(heir.rowsOf(shard)).isEqualTo(ROWS);
       assertThat(heir.write(increment)).isEqualTo(outcome);
+    }
+
+    InspectReply inspect(long dead) {
+      var request = InspectRequest.newBuilder().addDead(dead).build();
+      return heir.send(HostingGrpc.getInspectMethod(), request).join();
     }
 
     void pause() throws InterruptedException {
@@ -101,6 +108,39 @@ class EarlyOpensTest {
 
           assertThat(calls).doesNotContain(Call.READ_FILE, Call.READ_LOG);
           loss.assertWhole();
+        });
+  }
+
+  @Test
+  void whatOneDeadServerLeftIsToldApartFromALaterDraft() {
+    run(
+        loss -> {
+          long dead = loss.log().getIncarnation();
+          loss.draft(loss.shard().open());
+          loss.seal(loss.log());
+          loss.pause();
+          loss.open();
+          loss.assertWhole();
+          InspectReply atOnce = loss.inspect(dead);
+          loss.pause();
+          loss.prepare(loss.request().setOwner(dead + 100).addOpens(loss.shard().open()));
+
+          long drafted = atOnce.getInherited().getDraftedMicros();
+          assertThat(loss.heir().inspect().getInherited().getDraftedMicros())
+              .isGreaterThan(drafted);
+          InspectReply later = loss.inspect(dead);
+          assertThat(later.getInherited().getShards()).isOne();
+          assertThat(later.getInherited().getDraftedMicros()).isPositive().isEqualTo(drafted);
+          assertThat(
+                  List.of(
+                      drafted,
+                      later.getTailsReadMicros(),
+                      later.getToldToOpenMicros(),
+                      later.getOpenedMicros(),
+                      later.getAskedMicros()))
+              .isSorted();
+          InspectReply other = loss.inspect(dead + 100);
+          assertThat(List.of(other.getOpenedMicros(), other.getAskedMicros())).containsOnly(0L);
         });
   }
 

@@ -3,12 +3,14 @@ package io.refloat.server.hosting;
 import io.refloat.environment.Environment;
 import io.refloat.environment.ResourceUse;
 import io.refloat.protocol.control.HeirReport;
+import io.refloat.protocol.control.InspectReply;
 import io.refloat.protocol.control.PrepareRequest;
 import io.refloat.server.recovery.ReplaySources;
 import io.refloat.storage.ReadTotals;
 import io.refloat.storage.SharedStorage;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -34,6 +36,7 @@ final class HeirAccount {
   // Guarded by this. A draft may be for nothing, so it does not replace the last real recovery.
   private @Nullable Recovery current;
   private @Nullable Recovery lastOpened;
+  private final InheritanceTimes byOwner;
 
   private record Reading(long nanos, ResourceUse use, ReadTotals reads) {}
 
@@ -56,12 +59,14 @@ final class HeirAccount {
   HeirAccount(Environment environment, SharedStorage storage) {
     this.environment = environment;
     this.storage = storage;
+    byOwner = new InheritanceTimes(environment);
   }
 
   synchronized void prepared(PrepareRequest request) {
     if (request.getOwner() == 0) {
       return; // a move
     }
+    byOwner.prepared(request);
     HeirReport.Builder report = ongoing().report;
     if (request.getOpensCount() > 0) {
       report.setDraftedMicros(environment.wallMicros());
@@ -75,6 +80,7 @@ final class HeirAccount {
     List<HostedShard> orphans = shards.stream().filter(it -> isOrphan(it.assignment())).toList();
     if (!orphans.isEmpty()) {
       ongoing().opening.addAll(orphans);
+      orphans.forEach(it -> byOwner.told(it.assignment()));
     }
   }
 
@@ -93,11 +99,36 @@ final class HeirAccount {
         .setLastShard(open.stages().end());
     recovery.activeNanos = environment.nanos();
     lastOpened = recovery;
+    byOwner.opened(open, share.bytes(), () -> reportOf(recovery));
     if (recovery.hasNoneOpening()) {
       recovery.opened = readSoon();
       int shards = report.getShards();
       environment.after(AFTERWARDS, () -> settle(recovery, shards));
     }
+  }
+
+  /** Puts the figures of what these incarnations left in place of the latest. Blocks briefly. */
+  void describe(Collection<Long> dead, Collection<HostedShard> shards, InspectReply.Builder reply) {
+    InheritanceTimes.Sum sum;
+    synchronized (this) {
+      sum = byOwner.sumOf(dead);
+    }
+    HeirReport whole = sum.whole().get();
+    InspectReply times = sum.times();
+    reply
+        .setInherited(
+            times.getInherited().toBuilder()
+                .setOpening(whole.getOpening())
+                .setAfterwards(whole.getAfterwards()))
+        .setToldToOpenMicros(times.getToldToOpenMicros())
+        .setTailsReadMicros(times.getTailsReadMicros())
+        .setOpenedMicros(times.getOpenedMicros())
+        .setAskedMicros(
+            shards.stream()
+                .filter(it -> sum.shards().contains(it.id()))
+                .mapToLong(HostedShard::firstAskedMicros)
+                .max()
+                .orElse(0));
   }
 
   /** Empty if it has inherited nothing. Blocks briefly. */

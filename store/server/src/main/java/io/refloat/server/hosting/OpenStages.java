@@ -2,6 +2,7 @@ package io.refloat.server.hosting;
 
 import io.refloat.environment.Environment;
 import io.refloat.protocol.control.HeirReport;
+import java.time.Duration;
 
 /** Where the time of one open went. Whichever thread carries the open on says what it does next. */
 final class OpenStages {
@@ -24,10 +25,12 @@ final class OpenStages {
   private final long[] nanos = new long[Stage.values().length];
   private Stage current = Stage.QUEUED;
   private long sinceNanos;
+  private long tailEndedNanos;
 
   OpenStages(Environment environment) {
     this.environment = environment;
     sinceNanos = environment.nanos();
+    tailEndedNanos = sinceNanos;
   }
 
   /** Returns the stage that has ended. */
@@ -37,8 +40,14 @@ final class OpenStages {
     Stage ended = current;
     nanos[ended.ordinal()] += now - sinceNanos;
     sinceNanos = now;
+    tailEndedNanos = ended == Stage.TAIL ? now : tailEndedNanos;
     current = next;
     return ended;
+  }
+
+  /** Since it began, if it has waited for no tail. */
+  synchronized Duration sinceTail() {
+    return environment.since(tailEndedNanos);
   }
 
   synchronized HeirReport.Stages end() {

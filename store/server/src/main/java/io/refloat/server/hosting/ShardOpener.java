@@ -4,6 +4,7 @@ import io.refloat.environment.Environment;
 import io.refloat.environment.Timeouts;
 import io.refloat.protocol.DraftedOpens;
 import io.refloat.protocol.control.HeirReport;
+import io.refloat.protocol.control.InspectReply;
 import io.refloat.protocol.control.PrepareRequest;
 import io.refloat.server.hosting.OpenStages.Stage;
 import io.refloat.server.lifecycle.Lifetime;
@@ -21,6 +22,7 @@ import io.refloat.shard.run.WalBackedFiles;
 import io.refloat.storage.StoragePath;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -170,6 +172,12 @@ public final class ShardOpener {
   /** Where its time went when it last inherited shards. Blocks briefly. */
   public HeirReport report() {
     return account.report();
+  }
+
+  /** The same for what some dead incarnations left, of which {@code all} may have a part. */
+  public void describeInheritance(
+      List<Long> dead, Collection<HostedShard> all, InspectReply.Builder reply) {
+    account.describe(dead, all, reply);
   }
 
   /** For which requests wait for a shard here. */

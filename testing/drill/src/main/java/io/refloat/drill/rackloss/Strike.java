@@ -93,7 +93,7 @@ final class Strike {
       run.pass(warmUp.dividedBy(3), "live traffic before the probe's rehearsal");
       run.step("rehearsing the probe");
       List<Duration> rehearsals = prober.rehearse(doomed, survivors);
-      List<InspectReply> early = survey();
+      List<InspectReply> early = survey(List.of());
       Supplier<Optional<CpuPerWrite>> meter = site.meterWrites();
       run.pass(warmUp.minus(warmUp.dividedBy(3)), "live traffic before the fault");
       Optional<CpuPerWrite> cost = meter.get();
@@ -105,7 +105,7 @@ final class Strike {
       while (site.placeLeaders(warmUp)) {
         probes = prober.makeProbes(doomed);
       }
-      List<InspectReply> before = survey();
+      List<InspectReply> before = survey(List.of());
       Effort calm = team.fromFirst("the calm", Effort.class, () -> Effort.between(early, before));
       run.step("before the fault, " + calm);
       ClientWaits waits = session.load().watchClients();
@@ -126,10 +126,10 @@ final class Strike {
         .reduce(blackout.faultNanos(), Math::max);
   }
 
-  private List<InspectReply> survey() {
+  private List<InspectReply> survey(List<Long> dead) {
     return session
         .inspector()
-        .survey(surveyed, Collections.min(List.of(site.patience(), LONGEST_SURVEY)));
+        .surveyHeirs(surveyed, dead, Collections.min(List.of(site.patience(), LONGEST_SURVEY)));
   }
 
   private List<Fall> awaitBack(List<Probe> probes, List<CompletableFuture<Fall>> falls)
@@ -161,12 +161,13 @@ final class Strike {
               .formatted(fall.orphans().size(), fall.victim().name(), seconds(away)));
     }
     List<Fall> seen = team.gather("the end of the blackout", Fall.class, own);
-    List<InspectReply> after = survey();
     List<Victim> victims = seen.stream().map(Fall::victim).distinct().toList();
     Recoveries recoveries =
         team.fromFirst(
             "the recoveries", Recoveries.class, () -> Recoveries.await(session, victims, watch));
     Casualties casualties = site.sift(seen, recoveries);
+    List<InspectReply> after =
+        survey(Blackout.victimsOf(casualties.falls()).stream().map(Victim::incarnation).toList());
     List<Work> work =
         Work.between(before, after, lastAnswers(casualties.falls()), session.inspector());
     var blackout =

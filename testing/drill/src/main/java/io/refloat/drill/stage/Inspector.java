@@ -43,7 +43,11 @@ public final class Inspector {
 
   /** The same for whichever incarnation is at its address. */
   public CompletableFuture<Optional<InspectReply>> askAny(ServerStatus server, Duration timeout) {
-    var request = InspectRequest.getDefaultInstance();
+    return send(server, InspectRequest.getDefaultInstance(), timeout);
+  }
+
+  private CompletableFuture<Optional<InspectReply>> send(
+      ServerStatus server, InspectRequest request, Duration timeout) {
     long sent = clock.getAsLong();
     return network
         .call(Address.parse(server.getAddress()), HostingGrpc.getInspectMethod(), request, timeout)
@@ -63,20 +67,29 @@ public final class Inspector {
 
   /** The same, but a call that fails is made again, and those that are slow are left out too. */
   public List<InspectReply> survey(List<ServerStatus> servers, Duration patience) {
-    long endNanos = clock.getAsLong() + patience.toNanos();
-    return answersTo(servers.stream().map(server -> insist(server, endNanos)).toList());
+    return surveyHeirs(servers, List.of(), patience);
   }
 
-  private CompletableFuture<Optional<InspectReply>> insist(ServerStatus server, long endNanos) {
+  /** The same, with the times of only those opens that the {@code dead} incarnations caused. */
+  public List<InspectReply> surveyHeirs(
+      List<ServerStatus> servers, List<Long> dead, Duration patience) {
+    var request = InspectRequest.newBuilder().addAllDead(dead).build();
+    long endNanos = clock.getAsLong() + patience.toNanos();
+    return answersTo(servers.stream().map(server -> insist(server, request, endNanos)).toList());
+  }
+
+  private CompletableFuture<Optional<InspectReply>> insist(
+      ServerStatus server, InspectRequest request, long endNanos) {
     Duration left = Duration.ofNanos(endNanos - clock.getAsLong());
     if (!left.isPositive()) {
       return completedFuture(Optional.empty());
     }
-    return askAny(server, left)
+    return send(server, request, left)
         .thenCompose(
             reply ->
                 reply.isEmpty()
-                    ? completedFuture(endNanos).thenComposeAsync(end -> insist(server, end), LATER)
+                    ? completedFuture(endNanos)
+                        .thenComposeAsync(end -> insist(server, request, end), LATER)
                     : completedFuture(
                         reply.filter(it -> it.getIncarnation() == server.getIncarnation())));
   }

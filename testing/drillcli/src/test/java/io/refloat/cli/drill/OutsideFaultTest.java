@@ -68,7 +68,7 @@ class OutsideFaultTest {
       assertThat(result.at("/setup/members").asInt()).isEqualTo(2);
       assertThat(printedBy(0))
           .containsSubsequence(
-              "BLACKOUT", "TIMES", "RETURN", "LOSS", "| heir has opened | ", "FIGURES", "scanning");
+              "BLACKOUT", "TIMES", "RETURN", "LOSS", "| **blackout** | ", "FIGURES", "scanning");
       assertThat(result.get("as_planned").asBoolean()).isTrue();
     }
   }
