@@ -1,5 +1,7 @@
 package io.refloat.shard.file;
 
+import static java.util.Objects.requireNonNull;
+
 import io.refloat.shard.cells.CellBounds;
 import io.refloat.shard.cells.CellCursor;
 import io.refloat.shard.cells.CellDemand;
@@ -11,7 +13,6 @@ import io.refloat.storage.FileReader;
 import io.refloat.storage.Locator;
 import io.refloat.storage.SharedStorage;
 import java.nio.ByteBuffer;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -85,7 +86,7 @@ public final class SortedFile {
   /**
    * Reads nothing but {@code end}, which {@link SortedFileWriter#tailBytes} measured, and keeps the
    * indexes and the filter in there. In a file of one section, a get then reads only its block of
-   * cells.
+   * cells. If {@code end} is all of the file, those blocks go into the cache.
    */
   public static Opened openHoldingTail(
       FileBytes reader, BlockCache cache, FileRef ref, ByteBuffer end) {
@@ -101,6 +102,9 @@ public final class SortedFile {
           && section.extent().offset() >= tailStart) {
         file.hold(section.extent(), tail);
         file.hold(section.filter(), tail);
+        if (tailStart == 0) {
+          file.cacheCellsOf(section, tail);
+        }
       }
     }
     return new Opened(file, file.readCheckpoint(tail));
@@ -108,6 +112,17 @@ public final class SortedFile {
 
   private void hold(BlockHandle extent, ReadAhead source) {
     held = held.plus(extent, load(extent, source));
+  }
+
+  private void cacheCellsOf(IndexEntry.Section section, ReadAhead source) {
+    var index = new RowBlockCursor(requireNonNull(held.at(section.extent())));
+    for (StoredCell entry = index.next(); entry != null; entry = index.next()) {
+      BlockHandle extent = IndexEntry.of(entry).extent();
+      byte[] block = FileOutline.unpackIfSound(ref.path(), extent, source);
+      if (block != null) {
+        cache.put(ref.path(), extent, block);
+      }
+    }
   }
 
   /** Leaves what it holds to the cache. Only before any other thread has seen the file. */
@@ -286,24 +301,34 @@ public final class SortedFile {
   }
 
   /**
-   * For a seek that would wait. Adds its block of cells to the batch, if that is all that it lacks,
-   * and says whether it has.
+   * Adds a seek to the batch if that lacks no more than blocks of cells, and says whether it has.
    */
-  public boolean addTo(BlockBatch batch, StoredCell key, CellDemand demand, boolean isScan) {
+  public boolean addTo(BlockBatch batch, StoredCell key, CellDemand demand) {
     if (!covers(key)
         || reader.isReadWhole()
         || !(descend(key, this::ifPresent) instanceof IndexEntry.Section section)) {
       return false;
     }
     byte[] index =
-        isScan || ifPresent(section.filter()) != null ? ifPresent(section.extent()) : null;
-    List<BlockHandle> extents =
-        index == null
-            ? List.of()
-            : BlockBatch.extentsAt(key, new RowBlockCursor(index), demand, isScan);
-    return !extents.isEmpty()
-        && extents.getLast().end() <= reader.length()
-        && batch.add(new BlockBatch.Read(ref.path(), reader, cache, extents));
+        batch.isForAScan() || ifPresent(section.filter()) != null
+            ? ifPresent(section.extent())
+            : null;
+    var source = new BlockBatch.Source(ref.path(), reader, cache);
+    return index != null && batch.add(source, key, new RowBlockCursor(index), demand);
+  }
+
+  /** Whether {@link #addTo} would refuse a scan's seek only for want of {@link #fetchIndexAt}. */
+  public boolean lacksIndexAt(StoredCell key) {
+    IndexEntry found = covers(key) && !reader.isReadWhole() ? descend(key, this::ifPresent) : null;
+    return found != null && ifPresent(found.extent()) == null;
+  }
+
+  /** Brings the indexes that lead to {@code key} into the cache and the scope. */
+  public void fetchIndexAt(StoredCell key, ReadScope scope) {
+    Function<BlockHandle, byte[]> indexes = indexes(scope);
+    if (descend(key, indexes) instanceof IndexEntry.Section section) {
+      var _ = indexes.apply(section.extent());
+    }
   }
 
   private boolean covers(StoredCell key) {
