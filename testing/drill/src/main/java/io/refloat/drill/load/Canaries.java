@@ -26,7 +26,7 @@ public final class Canaries {
   private final Environment environment;
   private final Requests requests;
   private final Ledger ledger;
-  private final List<Canary> canaries;
+  private final List<CompletableFuture<Canary>> planting = new ArrayList<>();
 
   /** When a range had answered each of the three, on the load's clock. */
   public record Answers(
@@ -62,8 +62,8 @@ public final class Canaries {
   }
 
   /**
-   * Blocks until two rows have been written in each range. Under a limit on age, an expired cell is
-   * also put in the way of each scan.
+   * Begins to write two rows in each range. Under a limit on age, an expired cell is also put in
+   * the way of each scan.
    */
   Canaries(
       Environment environment,
@@ -75,7 +75,6 @@ public final class Canaries {
     this.environment = environment;
     this.requests = requests;
     this.ledger = ledger;
-    var planting = new ArrayList<CompletableFuture<Canary>>();
     for (RowRange range : ranges) {
       CompletableFuture<Call> toRead =
           plant(range, random)
@@ -83,7 +82,15 @@ public final class Canaries {
       planting.add(
           toRead.thenCombine(plant(range, random), (read, swap) -> new Canary(range, read, swap)));
     }
-    canaries = planting.stream().map(CompletableFuture::join).toList();
+  }
+
+  Canaries awaitPlanted() {
+    planting.forEach(CompletableFuture::join);
+    return this;
+  }
+
+  CompletableFuture<Canaries> planted() {
+    return CompletableFuture.allOf(planting.toArray(CompletableFuture[]::new)).thenApply(_ -> this);
   }
 
   private CompletableFuture<Call> plant(RowRange range, RandomGenerator random) {
@@ -109,7 +116,7 @@ public final class Canaries {
   /** The same, with the time of each answer. */
   public List<CompletableFuture<Answers>> probeInDetail() {
     long from = ledger.now();
-    return canaries.stream().map(canary -> probe(canary, from)).toList();
+    return planting.stream().map(canary -> probe(canary.join(), from)).toList();
   }
 
   /** Probes, and waits for every range. */

@@ -356,10 +356,10 @@ public final class Load implements AutoCloseable {
 
   /** Before a fault: writes the rows by which each range's blackout will be measured. */
   public Canaries plantCanaries(List<RowRange> ranges) {
-    return new Canaries(environment, ranges, requests, expiring, ledger, random);
+    return new Canaries(environment, ranges, requests, expiring, ledger, random).awaitPlanted();
   }
 
-  /** Plants the canaries of one range in the background. For any thread. */
+  /** Plants the canaries of one range, and does not block. For any thread. */
   public Function<RowRange, CompletableFuture<Canaries>> planter() {
     return planterThrough(requests);
   }
@@ -373,9 +373,7 @@ public final class Load implements AutoCloseable {
     var seeds = new Random(random.nextLong());
     return range -> {
       var own = new SplittableRandom(seeds.nextLong());
-      return CompletableFuture.supplyAsync(
-          () -> new Canaries(environment, List.of(range), through, expiring, ledger, own),
-          work -> environment.start("canary", work));
+      return new Canaries(environment, List.of(range), through, expiring, ledger, own).planted();
     };
   }
 

@@ -112,7 +112,7 @@ final class Backlog {
   }
 
   /** A flush in the {@code first} log of a cluster that somebody else set up ends the drill. */
-  Built build(WarmUp warmUp, boolean first) throws InterruptedException {
+  Built build(boolean first) throws InterruptedException {
     var random = new SplittableRandom(~run.seed());
     var shares = new ArrayList<Shares>();
     var lostShares = new ArrayList<Shares>();
@@ -133,7 +133,7 @@ final class Backlog {
     }
     Optional<Usage> before = site.usage();
     long from = session.load().now();
-    long written = fill(shares, warmUp, first);
+    long written = fill(shares, first);
     long took = session.team().max("the time of the fill", session.load().now() - from);
     return new Built(
         lostShares,
@@ -141,11 +141,8 @@ final class Backlog {
         before.flatMap(earlier -> site.usage().map(now -> now.minus(earlier))));
   }
 
-  /**
-   * Fills in rounds, each sized by what the rows so far have really taken in the log. On machines
-   * that are paid for, the warm-up overlaps the last of them.
-   */
-  private long fill(List<Shares> shares, WarmUp warmUp, boolean first) throws InterruptedException {
+  /** Fills in rounds, each sized by what the rows so far have really taken in the log. */
+  private long fill(List<Shares> shares, boolean first) throws InterruptedException {
     int rowBytes = rowBytes();
     long most = isOutside() ? wantedBytes() / rowBytes / FEWEST_ROUNDS_OUTSIDE : Long.MAX_VALUE;
     List<Long> rows = Collections.nCopies(carriers.size(), wantedBytes() / rowBytes / 20 + 1);
@@ -153,8 +150,6 @@ final class Backlog {
     long written = 0;
     int extraRounds = 0;
     for (int round = 0; round < ROUNDS && extraRounds <= ROUNDS_FOR_THE_LAST; round++) {
-      long largest = Collections.max(rows);
-      long from = session.load().now();
       long added = write(shares, rows, rowBytes, extraRounds > 0);
       written += added;
       List<Gauge> after = look();
@@ -173,10 +168,6 @@ final class Backlog {
               .toList();
       long unfinished = lacking.stream().filter(it -> it > 0).count();
       if (isOutside()) {
-        long nanosPerRow =
-            session.team().max("the fill's pace", session.load().now() - from) / largest;
-        long typical = lacking.stream().sorted().toList().get(lacking.size() / 2);
-        warmUp.beginIfFillEndsIn(Duration.ofNanos(nanosPerRow * typical));
         extraRounds += unfinished <= carriers.size() / 10 ? 1 : 0;
       }
       if (unfinished == 0) {

@@ -30,6 +30,9 @@ import java.util.function.Consumer;
  * notes how far its set-up has fallen short of the plan.
  */
 final class Losses {
+  /** For warm processes, whose traffic has rested since an earlier loss. */
+  private static final Duration WARM_UP_AGAIN = Duration.ofSeconds(15);
+
   private final DrillRun run;
   private final RackLossPlan plan;
   private final Site site;
@@ -119,18 +122,16 @@ final class Losses {
     run.step("preparing loss %d of %d".formatted(number, plan.loss().times()));
     site.placeLeaders(Duration.ZERO);
     List<ServerStatus> atFirst = session.liveServers();
-    Duration length = plan.timing().warmUp();
-    WarmUp warmUp =
-        outside.isPresent() && number > 1
-            ? WarmUp.again(session.load(), length)
-            : new WarmUp(session.load(), length);
-    Backlog.Built built = prepare(toFill, preparation, warmUp);
+    Backlog.Built built = prepare(toFill, preparation);
+    session.load().startTraffic();
+    Duration warmUp = plan.timing().warmUp();
+    if (outside.isPresent() && number > 1 && warmUp.compareTo(WARM_UP_AGAIN) > 0) {
+      warmUp = WARM_UP_AGAIN;
+    }
     Strike.Result strike;
     List<Aftermath.Repair> repair;
     try (var watch = new RepairWatch(session, team.isFirst() ? site.catalog() : List.of())) {
-      strike =
-          new Strike(run, site, site.servers(), plan.sharedProbe(), audience)
-              .carryOut(warmUp.afterTheFill());
+      strike = new Strike(run, site, site.servers(), plan.sharedProbe(), audience).carryOut(warmUp);
       report(number, strike);
       run.pass(plan.timing().observe(), "live traffic without the lost nodes");
       long faultNanos = strike.blackout().faultNanos();
@@ -140,7 +141,7 @@ final class Losses {
   }
 
   /** The fill is a load that no user has, aimed at chosen servers. A move would flush it. */
-  private Backlog.Built prepare(List<ServerStatus> toFill, Preparation preparation, WarmUp warmUp)
+  private Backlog.Built prepare(List<ServerStatus> toFill, Preparation preparation)
       throws InterruptedException {
     if (team.isFirst()) {
       Automatic.switchOff(session.admin(), site.patience());
@@ -150,7 +151,7 @@ final class Losses {
       List<String> names = toFill.stream().map(ServerStatus::getName).toList();
       List<ServerStatus> filled =
           site.servers().stream().filter(it -> names.contains(it.getName())).toList();
-      return new Backlog(run, plan, site, filled).build(warmUp, losses.isEmpty());
+      return new Backlog(run, plan, site, filled).build(losses.isEmpty());
     } finally {
       session.load().pauseTraffic(false);
       if (team.isFirst()) {

@@ -24,7 +24,7 @@ final class OutsideSite implements Site {
   private static final Duration POLL = Duration.ofMillis(500);
   private static final Duration PATIENCE = Duration.ofSeconds(3);
 
-  /** Once nine tenths of the rack are back. */
+  /** Canaries, and servers once nine tenths of the rack are back. */
   private static final Duration FOR_THE_LAST = Duration.ofSeconds(15);
 
   private final DrillRun run;
@@ -77,6 +77,11 @@ final class OutsideSite implements Site {
   }
 
   @Override
+  public boolean followsTheMap() {
+    return true;
+  }
+
+  @Override
   public Casualties sift(List<Fall> falls, Recoveries recoveries) {
     return Casualties.of(falls, recoveries.servers(), recoveries.isOnlyTable());
   }
@@ -110,6 +115,9 @@ final class OutsideSite implements Site {
   public List<CompletableFuture<Fall>> lose(List<Probe> probes) throws InterruptedException {
     MapFollower follower = Objects.requireNonNull(map);
     follower.keepInStep(probes);
+    if (!Prober.giveTime(probes.stream().map(Probe::planted).toList(), FOR_THE_LAST)) {
+      run.step("some canaries are not planted yet, which may lengthen the blackout");
+    }
     List<CompletableFuture<Fall>> falls =
         probes.stream().map(probe -> keep(new Vigil(run, session, probe, doomed))).toList();
     CompletableFuture.allOf(falls.toArray(CompletableFuture[]::new))

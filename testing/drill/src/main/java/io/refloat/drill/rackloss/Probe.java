@@ -1,6 +1,7 @@
 package io.refloat.drill.rackloss;
 
 import io.refloat.drill.history.RowRange;
+import io.refloat.drill.load.Canaries.Answers;
 import io.refloat.drill.rackloss.Fall.Orphan;
 import io.refloat.protocol.admin.ServerStatus;
 import java.time.Duration;
@@ -25,6 +26,9 @@ final class Probe {
   /** If the map has a shard on its server for so long after an answer, that server answered. */
   private static final long AGAIN_AFTER_NANOS = Duration.ofSeconds(2).toNanos();
 
+  /** A shard's check-and-puts go one after another, so false alarms must not pile them up. */
+  private static final int MOST_UNDER_WAY = 2;
+
   private final ServerStatus server;
   private final Predicate<RowRange> isOwn;
   private final Function<RowRange, CompletableFuture<Question>> planter;
@@ -41,6 +45,7 @@ final class Probe {
     final RowRange rows;
     final CompletableFuture<Question> planted;
     final List<CompletableFuture<Orphan>> tries = new ArrayList<>();
+    final List<CompletableFuture<Orphan>> underWay = new ArrayList<>();
     long leftNanos;
 
     Shard(RowRange rows, CompletableFuture<Question> planted) {
@@ -50,6 +55,12 @@ final class Probe {
 
     void ask() {
       tries.add(planted.thenCompose(Question::get));
+      underWay.add(tries.getLast());
+    }
+
+    boolean mayBeAsked() {
+      underWay.removeIf(CompletableFuture::isDone);
+      return planted.isDone() && underWay.size() < MOST_UNDER_WAY;
     }
 
     boolean isBack() {
@@ -121,23 +132,41 @@ final class Probe {
   /** Asks every shard. */
   synchronized CompletableFuture<List<Orphan>> send() {
     all().forEach(shard -> shard.tries.clear());
-    sendLacking();
-    return answers();
+    all().forEach(Shard::ask);
+    List<CompletableFuture<Orphan>> tries = all().map(shard -> shard.tries.getLast()).toList();
+    return allOf(tries).thenApply(_ -> tries.stream().map(CompletableFuture::join).toList());
   }
 
   /** Asks the shards that have not been asked, and those for which the server itself answered. */
   synchronized void sendLacking() {
     long longAgo = clock.getAsLong() - AGAIN_AFTER_NANOS;
-    all().filter(shard -> shard.tries.isEmpty()).toList().forEach(Shard::ask);
+    all().filter(shard -> shard.tries.isEmpty() && shard.mayBeAsked()).toList().forEach(Shard::ask);
     held.values().stream()
         .filter(shard -> shard.isBack() && shard.tries.getLast().join().backNanos() < longAgo)
         .forEach(Shard::ask);
   }
 
-  /** All since the server was last heard, so perhaps several of one shard. */
-  synchronized CompletableFuture<List<Orphan>> answers() {
-    List<CompletableFuture<Orphan>> tries = all().flatMap(shard -> shard.tries.stream()).toList();
-    return allOf(tries).thenApply(_ -> tries.stream().map(CompletableFuture::join).toList());
+  /** How many of the shards have not answered since the server was last heard. */
+  synchronized long unanswered() {
+    return all().filter(shard -> shard.tries.stream().noneMatch(CompletableFuture::isDone)).count();
+  }
+
+  /** Those since then, so perhaps several of one shard. One with none counts as back only now. */
+  synchronized List<Orphan> answers() {
+    long now = clock.getAsLong();
+    var answers = new ArrayList<Orphan>();
+    for (Shard shard : all().toList()) {
+      List<Orphan> own =
+          shard.tries.stream()
+              .filter(CompletableFuture::isDone)
+              .map(CompletableFuture::join)
+              .toList();
+      answers.addAll(
+          own.isEmpty()
+              ? List.of(new Orphan(new Answers(shard.rows, now, now, now, now), null))
+              : own);
+    }
+    return answers;
   }
 
   private Stream<Shard> all() {

@@ -68,7 +68,7 @@ final class Prober {
       holdings.get(server).shards().forEach(probe::hold);
       probes.add(probe);
     }
-    giveTime(probes.stream().map(Probe::planted).toList());
+    giveTime(probes.stream().map(Probe::planted).toList(), patience);
     return probes;
   }
 
@@ -76,10 +76,9 @@ final class Prober {
    * Runs the probe with no fault, which warms this process and the doomed servers. The survivors
    * get only three writes each, so that the probe's client is connected, as a client in use is.
    */
-  List<Duration> rehearse(List<ServerStatus> doomed, List<ServerStatus> survivors)
+  List<Duration> rehearse(List<Probe> probes, List<ServerStatus> survivors)
       throws InterruptedException {
     List<CompletableFuture<Canaries>> _ = plantOn(survivors, 1);
-    List<Probe> probes = makeProbes(doomed);
     return time(() -> probes.stream().map(it -> it.send().thenApply(Prober::lastBack)).toList());
   }
 
@@ -102,7 +101,7 @@ final class Prober {
             .flatMap(holding -> holding.shards().stream())
             .map(planter)
             .toList();
-    giveTime(planted);
+    giveTime(planted, patience);
     return planted;
   }
 
@@ -131,7 +130,7 @@ final class Prober {
       long from = session.load().now();
       List<CompletableFuture<Long>> backNanos = probing.get();
       long took =
-          giveTime(backNanos)
+          giveTime(backNanos, patience)
               ? backNanos.stream().map(CompletableFuture::join).reduce(from, Math::max) - from
               : patience.toNanos();
       times.add(Duration.ofNanos(team.max("a rehearsal", took)));
@@ -141,7 +140,8 @@ final class Prober {
   }
 
   /** Says whether all have ended. The rest go on, and are checked like any other request. */
-  private boolean giveTime(List<? extends CompletableFuture<?>> work) throws InterruptedException {
+  static boolean giveTime(List<? extends CompletableFuture<?>> work, Duration patience)
+      throws InterruptedException {
     try {
       CompletableFuture.allOf(work.toArray(CompletableFuture[]::new))
           .get(patience.toNanos(), TimeUnit.NANOSECONDS);

@@ -140,7 +140,7 @@ public record RackLossPlan(
   /**
    * How long the live load runs.
    *
-   * @param warmUp before the fault. With a fault from outside it may begin while the log is built
+   * @param warmUp between the building of the log and the fault
    * @param observe between the last shard's coming back and the lost nodes' return
    */
   public record Timing(Duration warmUp, Duration observe) {

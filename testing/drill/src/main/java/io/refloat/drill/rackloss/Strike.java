@@ -92,15 +92,17 @@ final class Strike {
       site.getReady();
       run.pass(warmUp.dividedBy(3), "live traffic before the probe's rehearsal");
       run.step("rehearsing the probe");
-      List<Duration> rehearsals = prober.rehearse(doomed, survivors);
+      List<Probe> probes = prober.makeProbes(doomed);
+      List<Duration> rehearsals = prober.rehearse(probes, survivors);
       List<InspectReply> early = survey(List.of());
       Supplier<Optional<CpuPerWrite>> meter = site.meterWrites();
       run.pass(warmUp.minus(warmUp.dividedBy(3)), "live traffic before the fault");
       Optional<CpuPerWrite> cost = meter.get();
 
       site.placeLeaders(warmUp);
-      run.step("planting the canaries");
-      List<Probe> probes = prober.makeProbes(doomed);
+      if (!site.followsTheMap()) {
+        probes = prober.makeProbes(doomed);
+      }
       // On a starved machine that burst of writes can itself bring on an election.
       while (site.placeLeaders(warmUp)) {
         probes = prober.makeProbes(doomed);

@@ -30,14 +30,23 @@ final class Vigil {
 
   private static final int WITNESSES = 3;
 
-  /** A server that answers within this has only stalled. */
+  /** After this a server is called again, and the rest of its rack are asked. */
   private static final Duration SILENCE = Duration.ofMillis(500);
+
+  /** After this it is probed though others answer, since it may be evicted by itself. */
+  private static final int TURNS_ALONE = 100;
+
+  /** A busy member hears even a healthy server only after a second. */
+  private static final Duration FOR_THE_ROLL = Duration.ofSeconds(3);
+
+  /** In a row, after which the fault stands. The first may have met a pause of this process. */
+  private static final int SILENT_ROLLS = 2;
 
   /** However late an answer comes, it shows that the server was there when the call was sent. */
   private static final Duration FOR_AN_ANSWER = Duration.ofSeconds(10);
 
-  /** By then the probe's client has given up, which is a violation. */
-  private static final Duration LONGEST_RECOVERY = Duration.ofSeconds(80);
+  /** A shard is back within 60 s of detection, which takes under 10 s. */
+  private static final Duration LONGEST_RECOVERY = Duration.ofSeconds(70);
 
   private final DrillRun run;
   private final Session session;
@@ -47,6 +56,7 @@ final class Vigil {
   private final List<ServerStatus> witnesses;
   private final Deque<Call> calls = new ArrayDeque<>();
   private long lastAnsweredNanos;
+  private long usualTripNanos;
   private Victim victim;
 
   private record Call(long sentNanos, CompletableFuture<Optional<InspectReply>> answer) {
@@ -72,6 +82,7 @@ final class Vigil {
             .toList();
     CompletableFuture<Boolean> _ = callTheRoll(); // which connects
     lastAnsweredNanos = now();
+    probe.heard(lastAnsweredNanos);
     victim =
         inspector
             .askAny(probe.server(), SILENCE.multipliedBy(4))
@@ -88,7 +99,7 @@ final class Vigil {
       probe.sendLacking();
       long probedNanos = now();
       if (staysSilent(deadline, longest)) {
-        return new Fall(victim, lastAnsweredNanos, probedNanos, probe.answers().join());
+        return new Fall(victim, lastAnsweredNanos, probedNanos, probe.answers());
       }
     }
   }
@@ -101,11 +112,13 @@ final class Vigil {
       if (isHeard()) {
         requireTimeLeft(lastAnsweredNanos, deadline, longest);
         turns = 0;
-      } else if (calls.stream().anyMatch(Call::hasFailed)
-          || turns * EVERY.toNanos() > SILENCE.toNanos()) {
+      } else if (calls.stream().anyMatch(Call::hasFailed) || turns > TURNS_ALONE) {
         return;
       } else if (turns % TURNS_FOR_AN_ANSWER == 0) {
-        if (turns > TURNS_FOR_AN_ANSWER && asked.stream().noneMatch(it -> it.getNow(false))) {
+        boolean isUnusual = now() - calls.getFirst().sentNanos() > usualTripNanos;
+        if (turns > TURNS_FOR_AN_ANSWER
+            && isUnusual
+            && asked.stream().noneMatch(it -> it.getNow(false))) {
           return;
         }
         asked = witnesses.stream().map(this::answers).toList();
@@ -114,7 +127,7 @@ final class Vigil {
   }
 
   private CompletableFuture<Boolean> answers(ServerStatus server) {
-    return inspector.askAny(server, SILENCE).thenApply(Optional::isPresent);
+    return inspector.askAny(server, FOR_THE_ROLL).thenApply(Optional::isPresent);
   }
 
   private boolean staysSilent(long deadline, Duration longest) throws InterruptedException {
@@ -122,6 +135,7 @@ final class Vigil {
     long askedNanos = rackHeardNanos;
     CompletableFuture<Boolean> rackAnswers = CompletableFuture.completedFuture(true);
     boolean told = false;
+    int silentRolls = 0;
     for (call(); !isHeard(); call()) {
       probe.sendLacking();
       if (hasPassed(SILENCE, askedNanos) && rackAnswers.isDone()) {
@@ -130,9 +144,11 @@ final class Vigil {
           told = true;
         }
         if (rackAnswers.join()) {
+          silentRolls = 0;
           rackHeardNanos = askedNanos;
           requireTimeLeft(rackHeardNanos, deadline, longest);
-        } else if (probe.isOver() || hasPassed(LONGEST_RECOVERY, rackHeardNanos)) {
+        } else if (probe.isOver() || ++silentRolls == SILENT_ROLLS) {
+          awaitAnswers(rackHeardNanos);
           return true;
         }
         askedNanos = now();
@@ -143,6 +159,21 @@ final class Vigil {
       run.step(name() + " answers again, so that was not the fault");
     }
     return false;
+  }
+
+  /** The fault stands from here on, even if the rack returns. */
+  private void awaitAnswers(long rackHeardNanos) throws InterruptedException {
+    while (!probe.isOver() && !hasPassed(LONGEST_RECOVERY, rackHeardNanos)) {
+      probe.sendLacking();
+      Thread.sleep(EVERY);
+    }
+    long unanswered = probe.unanswered();
+    if (unanswered > 0) {
+      run.violations()
+          .add(
+              "%d shards of %s had not answered their probe after %d s"
+                  .formatted(unanswered, name(), LONGEST_RECOVERY.toSeconds()));
+    }
   }
 
   private CompletableFuture<Boolean> callTheRoll() {
@@ -169,6 +200,8 @@ final class Vigil {
       if (answer.isPresent()) {
         victim = Victim.of(answer.get());
         lastAnsweredNanos = call.sentNanos();
+        // The slowest of late, which a member with a backlog of its own sees all the time.
+        usualTripNanos = Math.max(now() - lastAnsweredNanos, usualTripNanos / 10 * 9);
         probe.heard(lastAnsweredNanos);
         calls.removeIf(it -> it.sentNanos() <= call.sentNanos());
         return true;

@@ -8,6 +8,7 @@ import io.refloat.drill.load.Canaries.Answers;
 import io.refloat.drill.rackloss.Fall.Orphan;
 import io.refloat.protocol.admin.ServerStatus;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -60,7 +61,7 @@ class ProbeTest {
     probe.heard(++now);
     probe.sendLacking();
 
-    assertThat(probe.answers().join()).extracting(Orphan::backNanos).containsExactly(now);
+    assertThat(probe.answers()).extracting(Orphan::backNanos).containsExactly(now);
   }
 
   @Test
@@ -73,9 +74,35 @@ class ProbeTest {
     assertThat(asked()).containsExactly(LOW, HIGH);
   }
 
+  @Test
+  void falseAlarmsDoNotPileUpOnASlowShardAndItsSilenceCountsUntilTheEnd() {
+    var asked = new ArrayList<CompletableFuture<Orphan>>();
+    var planted = new CompletableFuture<Probe.Question>();
+    var slow = new Probe(ServerStatus.getDefaultInstance(), _ -> true, _ -> planted, () -> now);
+    slow.hold(LOW);
+    for (int alarm = 0; alarm < 40; alarm++) {
+      if (alarm == 20) {
+        planted.complete(
+            () -> {
+              asked.add(new CompletableFuture<>());
+              return asked.getLast();
+            });
+      }
+      slow.sendLacking();
+      slow.heard(++now);
+    }
+    assertThat(asked).hasSize(2);
+
+    asked.getFirst().complete(new Orphan(new Answers(LOW, 0, 1, 1, 1), null));
+    slow.sendLacking();
+    assertThat(asked).hasSize(3);
+    assertThat(slow.unanswered()).isOne();
+    assertThat(slow.answers()).extracting(Orphan::backNanos).containsExactly(now);
+  }
+
   private List<RowRange> asked() {
     probe.sendLacking();
-    return probe.answers().join().stream().map(Orphan::rows).toList();
+    return probe.answers().stream().map(Orphan::rows).toList();
   }
 
   private CompletableFuture<Probe.Question> plant(RowRange rows) {
