@@ -9,6 +9,7 @@ import io.refloat.coordinator.core.TermMetrics;
 import io.refloat.coordinator.detection.ClusterTopology;
 import io.refloat.coordinator.detection.DomainWatch;
 import io.refloat.coordinator.detection.FencePreparer;
+import io.refloat.coordinator.detection.VerdictRelay;
 import io.refloat.coordinator.format.ClusterDomain;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterImage;
@@ -47,6 +48,8 @@ import io.refloat.protocol.control.JoinRequest;
 import io.refloat.protocol.control.MembershipGrpc;
 import io.refloat.protocol.inspection.InspectionGrpc;
 import io.refloat.protocol.security.Proxies;
+import io.refloat.protocol.silence.SilenceGrpc;
+import io.refloat.protocol.silence.SilenceReportReply;
 import io.refloat.protocol.tenants.TenantsGrpc;
 import io.refloat.protocol.usage.UsageGrpc;
 import io.refloat.storage.FencedLog.Span;
@@ -79,6 +82,8 @@ public final class Coordinator implements AutoCloseable {
   private final SilenceFeed silence = new SilenceFeed();
   private final Succession succession;
   private final DomainWatch domains;
+  private final CompletableFuture<DomainWatch> watching = new CompletableFuture<>();
+  private final VerdictRelay verdicts;
   private final ServerConnections connections;
   private final Timekeeping.Host clocks;
   private final AtomicReference<@Nullable CoordinatorLeader> leadership = new AtomicReference<>();
@@ -153,7 +158,9 @@ public final class Coordinator implements AutoCloseable {
             environment,
             network,
             settings.timeouts());
+    verdicts = new VerdictRelay(environment, network, settings.timeouts(), silence, runner::status);
     domains = watchDomains(address, network);
+    watching.complete(domains);
     connections =
         new ServerConnections(
             network,
@@ -236,6 +243,7 @@ public final class Coordinator implements AutoCloseable {
   public void close() {
     connections.close();
     domains.close();
+    verdicts.close();
     lookout.close();
     starvation.close();
     runner.close();
@@ -287,6 +295,12 @@ public final class Coordinator implements AutoCloseable {
           return started.thenCompose(
               it -> seekers.hold(ask, it::status).thenApply(_ -> locate(ask, it.status())));
         });
+    routes.add(
+        SilenceGrpc.getReportMethod(),
+        verdict ->
+            watching
+                .thenAccept(it -> it.lostElsewhere(verdict.getLostRacksList()))
+                .thenApply(_ -> SilenceReportReply.getDefaultInstance()));
     add(routes, InspectionGrpc.getGetOverviewMethod(), (to, _) -> to.inspection.overview());
     add(routes, InspectionGrpc.getFindShardsMethod(), (to, ask) -> to.inspection.findShards(ask));
     add(routes, UsageGrpc.getReportMethod(), (to, ask) -> to.usage.report(ask));

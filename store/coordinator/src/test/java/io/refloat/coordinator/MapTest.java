@@ -83,6 +83,25 @@ class MapTest {
   }
 
   @Test
+  void aLongTrickleOfChangesCostsFarFewerCallsThanABurstMay() {
+    SimulatedCluster.run(
+        1,
+        1,
+        4,
+        cluster -> {
+          List<SimulatedFollower> followers = follow(cluster, "t", 300);
+          churn(cluster, 50, Duration.ofMillis(40));
+          int callsBefore = followers.stream().mapToInt(it -> it.calls).sum();
+
+          churn(cluster, 50, Duration.ofMillis(40));
+
+          int calls = followers.stream().mapToInt(it -> it.calls).sum() - callsBefore;
+          assertThat(calls).isLessThan(2 * 2_500);
+          awaitAgreement(cluster, "t", followers);
+        });
+  }
+
+  @Test
   void followersHearOfOneServersHeirsWhileTheMapWaitsForTheNextFence() {
     SimulatedCluster.run(
         1,

@@ -11,6 +11,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -24,20 +25,11 @@ import java.util.stream.Stream;
 final class DomainDetector {
   static final int ROUNDS_TO_GIVE_UP = 5;
 
-  /** While all is well, each node is probed once in so many rounds, and each rack in every one. */
-  private static final int ROUNDS_FOR_ALL = 8;
-
-  /**
-   * The kernel keeps a probe to a dead machine of its own subnet for seconds, in the buffer that
-   * all probes share. So only this many absent nodes are tried at a time, in turn.
-   */
-  private static final int ABSENT_AT_ONCE = 20;
-
   /** A silence that lasts longer than a server's may is an outage, and no false alarm. */
   static final int LONGEST_STALL = Timeouts.PROBES_PER_SILENCE;
 
   /** By now every slower detector has noticed, and the hint is withdrawn. */
-  private static final int ROUNDS_TO_DISMISS = 2 * LONGEST_STALL;
+  static final int ROUNDS_TO_DISMISS = 2 * LONGEST_STALL;
 
   /** Machines of so many racks do not fail together, but a slow observer misses them together. */
   private static final int RACKS_BEYOND_CHANCE = 3;
@@ -56,6 +48,7 @@ final class DomainDetector {
   }
 
   private final Findings findings;
+  private final ProbeTargets choice = new ProbeTargets();
   private final SilenceLimits limits = new SilenceLimits();
   private final Map<String, FailureDomain> racks = new TreeMap<>();
   private final Map<String, FailureDomain> machines = new TreeMap<>();
@@ -63,7 +56,6 @@ final class DomainDetector {
   private Map<WatchedNode, ProbedNode> nodes = new HashMap<>();
   private long round;
   private int blindRounds;
-  private int absentTurn;
   private long blameFrom;
 
   /** Until this round it may have missed echoes, and keeps a suspicion quiet until seconded. */
@@ -110,7 +102,15 @@ final class DomainDetector {
     round++;
     limits.nextRound();
     boolean counts = hearsMostRacks() && round >= blameFrom;
-    boolean isSilenceEverywhere = surveyMachines();
+    LongSummaryStatistics silent = survey(this::hasJustFallenSilent);
+    isSilenceScattered = silent.getCount() >= RACKS_BEYOND_CHANCE;
+    boolean isSilenceEverywhere = isEverywhere(silent);
+    // Echoes that take over a round put every machine in doubt, so a first miss then says nothing.
+    boolean areEchoesLate = isEverywhere(survey(FailureDomain::isInDoubt));
+    Predicate<FailureDomain> mayCount =
+        machine ->
+            !isSilenceEverywhere
+                && (!areEchoesLate || (machine.silence != null && machine.silence.beganAt < round));
     if (isSilenceEverywhere || blindRounds > 0) {
       trustedFrom = round + ROUNDS_TO_GIVE_UP;
     }
@@ -120,18 +120,21 @@ final class DomainDetector {
       for (FailureDomain machine : rack.machines) {
         if (rack.silence == null) {
           limits.shareStalls(rack, machine);
-          judge(machine, counts && !isSilenceEverywhere);
+          judge(machine, counts && mayCount.test(machine));
         } else if (machine.silence != null && !machine.silence.isSuspected()) {
           machine.silence = null; // it is the rack's
         }
       }
       rack.members.forEach(ProbedNode::endRound);
-      chooseTargets(rack, targets);
+      DomainSilence whole = rack.silence;
+      choice.choose(
+          rack,
+          it -> blindRounds == 0 && (whole == null ? mayCount.test(it) : !whole.hadVerdict),
+          round,
+          targets);
     }
     pairSilentRacks();
-    if (round % (2 * ROUNDS_FOR_ALL) == 0) {
-      chooseAbsent(targets);
-    }
+    choice.chooseAbsent(racks.values(), round, targets);
     targets.forEach(ProbedNode::probed);
     suspicions.removeIf(it -> !it.isSuspected() || isOld(it));
     return targets;
@@ -155,6 +158,22 @@ final class DomainDetector {
     if (!isPutOff && silence.stage != Stage.DISMISSED) {
       silence.stage = Stage.DISMISSED;
       findings.dismissed(silence);
+    }
+  }
+
+  /**
+   * Another coordinator has given the rack up, which holds here unless it has just been heard. But
+   * one machine may only be stalling, and should not be lost by the shortest of several limits.
+   */
+  void lostElsewhere(String name) {
+    FailureDomain rack = racks.get(name);
+    DomainSilence silence = rack == null || rack.machines.size() < 2 ? null : rack.silence;
+    if (silence != null && !silence.hadVerdict && !isOld(silence)) {
+      if (!suspicions.contains(silence)) {
+        suspicions.add(silence);
+      }
+      silence.isShown = true;
+      giveUp(silence);
     }
   }
 
@@ -191,23 +210,25 @@ final class DomainDetector {
     int present = 0;
     for (FailureDomain rack : racks.values()) {
       heard += rack.any(ProbedNode::isHeard) ? 1 : 0;
-      present += rack.any(DomainDetector::isPresent) ? 1 : 0;
+      present += rack.any(ProbedNode::isPresent) ? 1 : 0;
     }
     blindRounds = 2 * heard > present ? 0 : Math.min(blindRounds + 1, LONGEST_STALL);
     excuse(blindRounds);
     return blindRounds == 0;
   }
 
-  /** Returns whether so many machines are silent that the fault must be the network's, or ours. */
-  private boolean surveyMachines() {
-    LongSummaryStatistics byRack =
-        racks.values().stream()
-            .filter(rack -> rack.silence == null)
-            .mapToLong(rack -> rack.machines.stream().filter(this::hasJustFallenSilent).count())
-            .filter(it -> it > 0)
-            .summaryStatistics();
-    isSilenceScattered = byRack.getCount() >= RACKS_BEYOND_CHANCE;
-    return isSilenceScattered && byRack.getSum() > racks.size();
+  /** The numbers of such machines, in the racks that answer and have any. */
+  private LongSummaryStatistics survey(Predicate<FailureDomain> condition) {
+    return racks.values().stream()
+        .filter(rack -> rack.silence == null)
+        .mapToLong(rack -> rack.machines.stream().filter(condition).count())
+        .filter(it -> it > 0)
+        .summaryStatistics();
+  }
+
+  /** Whether they are so many that the fault must be the network's, or ours. */
+  private boolean isEverywhere(LongSummaryStatistics byRack) {
+    return byRack.getCount() >= RACKS_BEYOND_CHANCE && byRack.getSum() > racks.size();
   }
 
   private boolean hasJustFallenSilent(FailureDomain machine) {
@@ -227,7 +248,7 @@ final class DomainDetector {
       if (silence != null) {
         end(silence);
       }
-    } else if (silence != null || isInDoubt(domain)) {
+    } else if (silence != null || domain.isInDoubt()) {
       domain.silence = silence == null ? new DomainSilence(domain, round) : silence;
       if (isOld(domain.silence)) {
         domain.silence.stage = Stage.DISMISSED;
@@ -257,11 +278,15 @@ final class DomainDetector {
     if (silence.stage == Stage.SUSPECTED
         && inquiry.allowsVerdictIn(silence.rounds)
         && silence.rounds >= limit.toGiveUp()) {
-      silence.stage = Stage.LOST;
-      silence.hadVerdict = true;
-      silence.lostAt = round;
-      findings.lost(silence);
+      giveUp(silence);
     }
+  }
+
+  private void giveUp(DomainSilence silence) {
+    silence.stage = Stage.LOST;
+    silence.hadVerdict = true;
+    silence.lostAt = round;
+    findings.lost(silence);
   }
 
   /** A rack's heirs fill their machines, which then stall. A second recovery would add to that. */
@@ -278,52 +303,8 @@ final class DomainDetector {
     silence.stage = Stage.DISMISSED;
   }
 
-  /** One that has long been away casts no doubt on its neighbours. */
-  private static boolean isPresent(ProbedNode node) {
-    return node.answeredWithin(ROUNDS_TO_DISMISS);
-  }
-
-  private static boolean isInDoubt(FailureDomain domain) {
-    return domain.any(it -> it.isAwaited() && isPresent(it));
-  }
-
   private boolean isOld(DomainSilence silence) {
     return round - silence.beganAt > ROUNDS_TO_DISMISS;
-  }
-
-  /**
-   * Where a node has lately missed a probe, all that could vouch for it are probed. Otherwise those
-   * that answer take turns, and those that have long been away are tried now and then.
-   */
-  private void chooseTargets(FailureDomain rack, List<ProbedNode> targets) {
-    int size = rack.members.size();
-    for (int due = Math.ceilDiv(size, ROUNDS_FOR_ALL), seen = 0; due > 0 && seen < size; seen++) {
-      rack.turn = (rack.turn + 1) % size;
-      if (rack.silence == null && rack.members.get(rack.turn).answeredWithin(0)) {
-        targets.add(rack.members.get(rack.turn));
-        due--;
-      }
-    }
-    for (FailureDomain machine : rack.machines) {
-      boolean isInDoubt = rack.silence != null || isInDoubt(machine);
-      for (ProbedNode member : machine.members) {
-        if (isPresent(member) ? isInDoubt : !member.isAwaited()) {
-          targets.add(member);
-        }
-      }
-    }
-  }
-
-  private void chooseAbsent(List<ProbedNode> targets) {
-    List<ProbedNode> absent =
-        racks.values().stream()
-            .flatMap(rack -> rack.members.stream())
-            .filter(it -> !isPresent(it) && it.isAwaited())
-            .toList();
-    for (int i = 0; i < Math.min(absent.size(), ABSENT_AT_ONCE); i++) {
-      absentTurn = (absentTurn + 1) % absent.size();
-      targets.add(absent.get(absentTurn));
-    }
   }
 
   private static Set<String> addressesOf(List<DomainSilence> silences) {

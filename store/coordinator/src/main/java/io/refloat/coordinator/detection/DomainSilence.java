@@ -2,6 +2,7 @@ package io.refloat.coordinator.detection;
 
 import io.refloat.environment.Timeouts;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** One silence of a {@link FailureDomain}, from the first probe that it missed to its next echo. */
 final class DomainSilence {
@@ -61,6 +62,7 @@ final class DomainSilence {
     // A cut may reach a rack's machines one by one, and the last need have no file node.
     isSudden =
         fellWithin(domain, TOGETHER)
+            || haveManyMachinesFallen(domain)
             || (isNearlySudden
                 && domain.machines.stream()
                     .anyMatch(it -> it.silence != null && it.silence.isSuspected()));
@@ -85,6 +87,13 @@ final class DomainSilence {
         domain.members.stream().filter(it -> it.answeredWithin(rounds)).toList();
     return fallen.size()
         >= (fallen.stream().anyMatch(it -> it.node.isFileNode()) ? 2 : BEYOND_CHANCE);
+  }
+
+  /** However raggedly: echoes may be late, and no pause of the last few explains the rest. */
+  private static boolean haveManyMachinesFallen(FailureDomain rack) {
+    Predicate<ProbedNode> wasThere = it -> it.answeredWithin(DomainDetector.LONGEST_STALL);
+    return rack.machines.stream().filter(it -> it.any(wasThere)).count() > 1
+        && rack.members.stream().filter(wasThere).count() >= BEYOND_CHANCE;
   }
 
   boolean isSuspected() {

@@ -61,6 +61,11 @@ public final class DomainWatch implements AutoCloseable {
     closed = true;
   }
 
+  /** Takes in a standby's verdict on those racks. */
+  public synchronized void lostElsewhere(List<String> racks) {
+    racks.forEach(detector::lostElsewhere);
+  }
+
   private void runRoundAfter(Duration pause) {
     long start = environment.nanos();
     if (!closed) {

@@ -27,7 +27,7 @@ final class FailureDomain {
   /** The lengths of its recent suspicious silences without a verdict, by the round of their end. */
   final NavigableMap<Long, Integer> harmlessSilences = new TreeMap<>();
 
-  /** Whose turn it is to be probed. */
+  /** Which of a rack's machines, or of a machine's nodes, was last probed in turn. */
   int turn;
 
   FailureDomain(String name, String rack) {
@@ -37,6 +37,11 @@ final class FailureDomain {
 
   boolean isRack() {
     return name.equals(rack);
+  }
+
+  /** Whether a node that used to answer has missed its last probe. */
+  boolean isInDoubt() {
+    return any(it -> it.isAwaited() && it.isPresent());
   }
 
   boolean any(Predicate<ProbedNode> condition) {

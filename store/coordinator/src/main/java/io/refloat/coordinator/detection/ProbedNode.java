@@ -43,6 +43,11 @@ final class ProbedNode {
     return isAwaited;
   }
 
+  /** One that has long been away casts no doubt on its neighbours. */
+  boolean isPresent() {
+    return answeredWithin(DomainDetector.ROUNDS_TO_DISMISS);
+  }
+
   /** Whether it used to answer, and has been awaited for at most so many whole rounds. */
   boolean answeredWithin(int rounds) {
     return everHeard && missedRounds <= rounds;

@@ -11,7 +11,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /**
  * Finds out whether nodes that miss this coordinator's probes are silent in other ways too. File
@@ -34,10 +33,15 @@ record SecondOpinions(Address own, Network network, Timeouts timeouts) {
   /** Tells {@code verdict}, any number of times, whether one of the {@code silent} has answered. */
   void ask(List<WatchedNode> observers, List<WatchedNode> silent, Consumer<Boolean> verdict) {
     List<Address> targets = targetsAmong(silent);
-    // An observer that does not hear us either may be deaf.
-    List<Address> probed = Stream.concat(targets.stream(), Stream.of(own)).toList();
     Duration wait = timeouts.probeInterval().multipliedBy(3).dividedBy(2);
     for (WatchedNode observer : observers) {
+      // One that hears neither us nor another observer may be deaf. Our echo alone may be late.
+      var probed = new ArrayList<>(targets);
+      probed.add(own);
+      observers.stream()
+          .filter(it -> !it.equals(observer))
+          .map(WatchedNode::address)
+          .forEach(probed::add);
       Observations.ask(network, observer.address(), probed, wait, timeouts.late())
           .thenAccept(
               answered -> {
@@ -60,7 +64,7 @@ record SecondOpinions(Address own, Network network, Timeouts timeouts) {
     return silent.stream()
         .sorted(Comparator.comparing(it -> !it.isFileNode()))
         .map(WatchedNode::address)
-        .limit(Observations.MOST_ADDRESSES - 1)
+        .limit(Observations.MOST_ADDRESSES - OBSERVERS)
         .toList();
   }
 

@@ -9,6 +9,13 @@ import java.time.Duration;
  */
 final class PublishInterval {
   private static final long REPLIES_PER_SECOND = 10_000;
+
+  /** A trickle of moves would otherwise be most of the coordinator's calls, for minutes. */
+  private static final long SUSTAINED_REPLIES_PER_SECOND = 2_000;
+
+  /** For so long's worth of those it may keep to the higher rate. */
+  private static final long SAVED_NANOS = Duration.ofSeconds(3).toNanos();
+
   private static final long BYTES_PER_SECOND = 500_000_000;
   private static final long SECOND_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long SHORTEST_NANOS = Duration.ofMillis(5).toNanos();
@@ -16,10 +23,12 @@ final class PublishInterval {
 
   private final Environment environment;
   private long paidUntilNanos;
+  private long sustainedUntilNanos;
 
   PublishInterval(Environment environment) {
     this.environment = environment;
     this.paidUntilNanos = environment.nanos();
+    this.sustainedUntilNanos = paidUntilNanos - SAVED_NANOS;
   }
 
   /** Counts one reply of that size. */
@@ -27,9 +36,14 @@ final class PublishInterval {
     long now = environment.nanos();
     long cost = SECOND_NANOS / REPLIES_PER_SECOND + bytes * SECOND_NANOS / BYTES_PER_SECOND;
     paidUntilNanos = now + Math.min(Math.max(paidUntilNanos - now, 0) + cost, LONGEST_NANOS);
+    long owed = Math.max(sustainedUntilNanos - now, -SAVED_NANOS);
+    sustainedUntilNanos =
+        now + Math.min(owed + SECOND_NANOS / SUSTAINED_REPLIES_PER_SECOND, LONGEST_NANOS);
   }
 
   synchronized Duration rest() {
-    return Duration.ofNanos(Math.max(paidUntilNanos - environment.nanos(), SHORTEST_NANOS));
+    long now = environment.nanos();
+    return Duration.ofNanos(
+        Math.max(Math.max(paidUntilNanos - now, sustainedUntilNanos - now), SHORTEST_NANOS));
   }
 }

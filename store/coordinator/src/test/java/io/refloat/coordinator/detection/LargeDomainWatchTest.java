@@ -47,6 +47,7 @@ class LargeDomainWatchTest {
   private final Set<String> everLost = new HashSet<>();
   private final Queue<Runnable> unread = new ArrayDeque<>();
   private boolean isReadingSlowly;
+  private int probes;
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 4, 9})
@@ -64,6 +65,57 @@ class LargeDomainWatchTest {
           sleep(simulation, 300);
 
           assertThat(everSuspected).isEmpty();
+        });
+  }
+
+  /** Its link is then probably full. A round at rest has three probes for each rack. */
+  @ParameterizedTest
+  @CsvSource({"0, 45", "25, 110", "60, 110"})
+  void echoesThatComeLateDoNotMultiplyTheProbes(int oneWayMillis, int mostInARound) {
+    run(
+        simulation -> {
+          simulation.links().delay(OWN.host(), ofMillis(oneWayMillis));
+          probes = 0;
+          sleep(simulation, 2_000);
+          assertThat(probes / Timeouts.PROBES_PER_SILENCE).isLessThanOrEqualTo(mostInARound);
+          assertThat(everSuspected).isEmpty();
+        });
+  }
+
+  @Test
+  void aRackWhoseLastEchoesComeLateGetsAQuickVerdict() {
+    run(
+        simulation -> {
+          pause(machinesIn(WITH_A_STANDBY));
+          sleep(simulation, 800);
+          requireNonNull(machines.get(STANDBY.host())).pause();
+          assertLostWithin(simulation, WITH_A_STANDBY, 205);
+        });
+  }
+
+  @Test
+  void aMachineThatIsLostWhileEchoesComeLateIsFound() {
+    run(
+        simulation -> {
+          simulation.links().delay(OWN.host(), ofMillis(30));
+          sleep(simulation, 500);
+          machinesIn(7).getFirst().pause();
+          sleep(simulation, 1_000);
+          assertThat(everLost).hasSize(NODES_ON_A_MACHINE);
+        });
+  }
+
+  /** The observers then do not hear the coordinator in time either. */
+  @ParameterizedTest
+  @CsvSource({"30, 400", "100, 750"})
+  void soIsARack(int oneWayMillis, int withinMillis) {
+    run(
+        simulation -> {
+          simulation.links().delay(OWN.host(), ofMillis(oneWayMillis));
+          sleep(simulation, 1_500);
+          pause(machinesIn(7));
+          assertLostWithin(simulation, 7, withinMillis);
+          assertThat(everSuspected).hasSize(10 * NODES_ON_A_MACHINE);
         });
   }
 
@@ -224,6 +276,7 @@ class LargeDomainWatchTest {
           if (!method.getName().equals("probe")) {
             return method.invoke(node.network(), arguments);
           }
+          probes++;
           node.network().probe((Address) arguments[0], () -> arrived((Runnable) arguments[1]));
           return null;
         });

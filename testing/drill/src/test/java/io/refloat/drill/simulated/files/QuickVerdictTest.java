@@ -3,7 +3,11 @@ package io.refloat.drill.simulated.files;
 import static io.refloat.drill.simulated.files.RackedCluster.pause;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.refloat.protocol.Address;
+import io.refloat.protocol.silence.SilenceGrpc;
+import io.refloat.protocol.silence.SilenceReport;
 import io.refloat.simulation.RecordedMetrics;
+import io.refloat.simulation.SimulatedNode;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -59,6 +63,35 @@ class QuickVerdictTest {
           pause(cluster.rack("rack-5"));
 
           assertThat(cluster.awaitEvictions(2)).isLessThan(300);
+        });
+  }
+
+  /** After a pause of its own it blames nobody for as long again. */
+  @Test
+  void aStandbysVerdictHoldsForAnActiveCoordinatorThatCannotTrustItsOwnEars() {
+    run(
+        cluster -> {
+          long generation = cluster.status().getGeneration();
+          cluster.pauseFor(List.of(cluster.activeCoordinator()), 1_000);
+          pause(cluster.rack("rack-5"));
+          assertThat(cluster.awaitEvictions(2)).isLessThan(300);
+          assertThat(cluster.status().getGeneration()).isEqualTo(generation);
+        });
+  }
+
+  @Test
+  void anothersVerdictOnARackThatIsHeardEvictsNobody() {
+    run(
+        cluster -> {
+          var active = new Address(cluster.activeCoordinator().name, RackedCluster.PORT);
+          var verdict = SilenceReport.newBuilder().addLostRacks("rack-5").addLostRacks("none");
+          SimulatedNode driver = cluster.simulation.driver();
+          Duration limit = Duration.ofSeconds(1);
+          var call =
+              driver.network().call(active, SilenceGrpc.getReportMethod(), verdict.build(), limit);
+          driver.await(call, limit);
+          cluster.sleep(1_000);
+          assertThat(cluster.evicted()).isEmpty();
         });
   }
 
