@@ -76,9 +76,9 @@ final class WalTailFetcher {
     this.heir = heir;
     this.cancelled = cancelled;
     spilled = new SpilledEdits(heir);
-    source = new WalSpanSource(log, heir, spilled);
     bequestsLeft = new AtomicInteger(bequests.size());
     manifest = log.manifest().map(at -> readerOf(at, log, heir));
+    source = new WalSpanSource(log, heir, spilled, this::nanosOfARead);
     bequests.forEach(
         it -> flushedThrough.merge(it.epoch().value(), it.flushedThrough(), Math::min));
     // The sizes of stretches are only estimates, and of entries that may be compressed.
@@ -110,6 +110,10 @@ final class WalTailFetcher {
             at,
             log.survivingRuns(),
             heir.lifetime().environment()::nanos);
+  }
+
+  private long nanosOfARead() {
+    return manifest.map(CheckpointReader::nanosOfARead).orElse(Long.MAX_VALUE);
   }
 
   void start() {
@@ -149,7 +153,7 @@ final class WalTailFetcher {
   List<CheckpointedRun> runsOf(UnflushedEdits bequest) {
     List<CheckpointedRun> runs =
         manifest.map(it -> it.runsOf(bequest.epoch(), bequest.flushedThrough())).orElse(List.of());
-    long wanted = runs.stream().mapToLong(run -> run.outline().tailBytes()).sum();
+    long wanted = runs.stream().mapToLong(run -> run.outline().bytesToReadAhead()).sum();
     if (!heir.memory().holdAll(wanted)) {
       return runs;
     }
