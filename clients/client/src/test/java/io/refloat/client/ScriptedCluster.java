@@ -176,8 +176,10 @@ final class ScriptedCluster {
     final long incarnation;
     final SimulatedNode node;
     final List<WriteRequest> requests = new ArrayList<>();
+    final List<ReadRequest> reads = new ArrayList<>();
     Function<Change, Outcome> onChange = _ -> Outcome.getDefaultInstance();
     int creditBytes;
+    UnaryOperator<Progress.Builder> progress = it -> it;
     int clusterVersion;
 
     /** Unless this is zero, patient writes are answered on its next multiple. */
@@ -226,6 +228,7 @@ final class ScriptedCluster {
     }
 
     private ReadReply read(ReadRequest request) {
+      reads.add(request);
       return ReadReply.newBuilder()
           .addAllResults(request.getGetsList().stream().map(onGet).toList())
           .build();
@@ -236,7 +239,10 @@ final class ScriptedCluster {
       return WriteReply.newBuilder()
           .addAllOutcomes(request.getChangesList().stream().map(onChange).toList())
           .setProgress(
-              Progress.newBuilder().setCreditBytes(creditBytes).setClusterVersion(clusterVersion))
+              progress
+                  .apply(Progress.newBuilder())
+                  .setCreditBytes(creditBytes)
+                  .setClusterVersion(clusterVersion))
           .build();
     }
   }

@@ -23,7 +23,7 @@ import java.util.stream.Stream;
  */
 final class Probe {
   /** If the map has a shard on its server for so long after an answer, that server answered. */
-  private static final long AGAIN_AFTER_NANOS = Duration.ofMillis(500).toNanos();
+  private static final long AGAIN_AFTER_NANOS = Duration.ofSeconds(2).toNanos();
 
   private final ServerStatus server;
   private final Predicate<RowRange> isOwn;
@@ -83,7 +83,7 @@ final class Probe {
     }
   }
 
-  /** Another server serves these rows. */
+  /** Another server has these rows, or is opening them. */
   synchronized void release(RowRange rows) {
     for (var entry = held.floorEntry(rows.last());
         entry != null && Long.compareUnsigned(entry.getValue().rows.last(), rows.first()) >= 0;
@@ -113,7 +113,7 @@ final class Probe {
     return (int) all().filter(Shard::isBack).count();
   }
 
-  /** Whether every shard has answered, and serves elsewhere. */
+  /** Whether every shard has answered, and is elsewhere. */
   synchronized boolean isOver() {
     return held.isEmpty() && back() == shards();
   }
