@@ -81,11 +81,46 @@ On 32 cores, in the last seconds of `rack-loss --shape twentieth --clients 100`,
 
 ## What failed, or was not done
 
-- **A beat that stretches to 30 ms while processors are short** should save what the last row above does. Six runs on 32 cores gave no comparison: five gave no figures, most likely because a saturated server shed the drill's own canaries, and our script had not kept the reason. It would also break the promise of 10 ms, so it was not kept.
+- **A beat that stretches to 30 ms while processors are short** should save what the last row above does. Six runs on 32 cores gave no comparison: five gave no figures, most likely because a saturated server shed the drill's own canaries, and our script had not kept the reason. It would also break the promise of 10 ms, so it was not kept then. [It is now](#under-a-shortage-it-stretches-and-reads-join-it).
 - **Two appends a beat.** We first blamed the simulation's threads, and then writes that need no clock. The cause was that `Witnesses` began a round for the first caller of a turn alone. The second guess was right for other tables, so a patient write now keeps step with its beat's round even if it needs none.
 - **No beat at all on two processors.** Such a server has no loops for its port, and never moved a connection. Only a profile showed that.
 - **Overlapping the round of clocks with the append** was not built. A timestamp that has reached the log cannot be taken back, so each append would need a window of the file node's clock, and a refusal would end the incarnation. On a beat the round is about 3% of a write. For a lone put it is a sixth of the time.
 - **Reads keep their check of the clock.** It rides on the confirmation that they need anyway, and is now about 1% of a server. Dropping it would make expiry later after a suspension.
+
+## Under a shortage it stretches, and reads join it
+
+[A fixed beat of 30 ms](../runs/twentieth-profiled.md#a-longer-beat) was better on a full machine, but would be slower on any other. And a profile showed what no beat touched: there is one read to twenty writes, yet **reads were 27% of a server**, at 1.3 ms each on a robbed machine. Each woke its loop up to four times, ran code that had left the caches since the last, and had three file nodes confirm it alone.
+
+So the period is now multiplied by `Environment.slowdown`, up to three times and to 60 ms. While it is stretched and writes keep it, `ReadGatherer` holds the reads that no caller waits for (`Origin.patient_reads`) until the next beat. They are admitted only then, so their confirmation still follows their arrival, and nothing about its safety has changed.
+
+| option for reads | verdict |
+|---|---|
+| A least gap between all rounds of confirmation | Not built. 64 blocked callers would get 2,000 answers a second |
+| Futures' reads always wait for the beat | Not built. At 10 ms a beat finds one or two, which share little, and each would take 6 ms for 1 |
+| The client sends them on its patient connection when a server says so | Not built. It saves one more wake, but needs state for each server in the client, and puts scans' pages before writes' answers |
+| The beat's append confirms them | Not built. It would save the last fifth of the rounds, and make reads wait for disks |
+| They run on the beat's loop | Tried. They took the flow's turn from the writes, and most went on to a worker |
+| **They run on the log's loop, while the writes' question for a clock is under way** | Chosen. They get the beat's budget for a turn, or all but the first go to a worker: 12 µs a write there, against 2.6 |
+
+Two servers of one cluster ran two builds side by side, as [for the small costs](small-costs-of-a-server.md#how-it-was-measured). Figures are µs a write, and each row is one run. In the first two the stretch was forced.
+
+| | without | with | |
+|---|---|---|---|
+| a beat of 30 ms and gathered reads, in their first form | 251 | 201 | **20% less** |
+| gathered reads by themselves, on a beat of 30 ms | 222 | 206 | 7% less |
+| `ddef2de0` against all of this and the small cuts, on full and robbed cores, where the beat stretched by itself | 175 | 131 | **25% less** |
+| the same on cores that were about 90% busy, where it did not | 143; 158 | 129; 141 | the small cuts alone |
+
+In the third row the new build had the server with 5% more writes, which flatters it by about 3%. In the first two that favoured the old way.
+File nodes get a third of the appends and rounds too. Both builds shared theirs, so that was not timed.
+
+**Where it gives nothing.**
+
+- Far into overload, with medians of 270 ms, two clusters took 146 and 144 µs. Such a server makes large batches by itself.
+- The slowdown begins when the timer thread waits 0.7 ms for a processor, on average over 5 s. Linux favours that thread: on cores that were 90% busy reads took 4 to 9 ms, and the beat did not stretch.
+- **So it cannot come in time for a rack's loss on separate machines.** There that thread waited 0.1 ms before the fault, and 1.5 to 4 ms for about a second. A quicker signal, such as the beat's own lateness, was not built: the usual load is about a quarter of what a busy heir's machine runs in that second, so a quarter of that is 6%, against 20 ms more for every shard's first answer.
+
+**The price.** `--gather-ms` is no longer a bound while processors are short. A read with a future may then wait for one period, or for two if the writes have just ceased. A client that waits for its futures is slowed for eight rounds, until `ClosedLoops` sees it. Older clients' reads never wait. `StretchedBeatTest` and `PatientReadsTest` have the cases.
 
 ## What is next
 
