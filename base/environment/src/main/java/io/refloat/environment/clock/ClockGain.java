@@ -56,7 +56,7 @@ public final class ClockGain {
 
     @Override
     public int hashCode() {
-      return 31 * Long.hashCode(id) + kind.ordinal();
+      return Long.hashCode(id);
     }
   }
 

@@ -36,6 +36,6 @@ public record Caller(String name, Priority priority) {
 
   @Override
   public int hashCode() {
-    return 31 * name.hashCode() + priority.ordinal();
+    return name.hashCode();
   }
 }
