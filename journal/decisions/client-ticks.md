@@ -18,7 +18,7 @@ Reads, blocked callers and retries still wake it at once. A quiet client never t
 
 Netty has no method for its set's descriptor, so we read the field. `PatientTicksTest` fails if a release renames it.
 
-Rows are now located in an array of eight bytes of each start (`SortedStarts`). It may be out of date, so its answer is checked, and the skip list has the last word.
+Rows are now located in an array of eight bytes of each start (`SortedStarts`). It may be out of date, so its answer is checked, and the skip list has the last word. [Blocks of such arrays](client-at-600-servers.md#the-map) have since replaced both.
 
 ## What it gave
 

@@ -67,6 +67,7 @@ If the first succeeds, no packets are being lost, and nothing more is done. That
 If some fail and then one succeeds, a cut has just ended. The old connection and a new one are both pinged, and the first to answer is kept.
 
 Merely hearing the old one would not do, since each direction backs off by itself.
+At 600 servers the watch had to learn [when to stop, and to tell a slow link from a cut](client-at-600-servers.md#a-lost-rack).
 
 Single runs on four cores of a busy machine, with nothing else changed:
 
