@@ -97,6 +97,11 @@ We first blamed alarms that multiplied while their thread was late. The guard th
 
 **That is a fifth less, and still slow.** Two fifths of a start is the compilers, and a third the connections.
 
+## Blocked callers
+
+`bench ycsb --records 30000 --each 5s --warm-up 6s --threads 64 --only C` ran in turn, with every value checked, while other work had most of its four cores. Puts a second were 1,133 and 1,172 before, and 1,108, 1,169 and 1,093 after. Gets were 1,291 and 1,977, against 1,125, 1,567 and 2,356.
+One run of the old client met our limit of 70 s. **These say only that nothing large was lost.** A lone caller and batches were not timed.
+
 ## What was tried for a request, and dropped
 
 | trial | result |
