@@ -20,6 +20,7 @@ They are asked by a call and not by a datagram, since a datagram that names a ta
 ## The rules (`DomainDetector`)
 
 It counts rounds of 33 ms, and has no clock. Each round probes an eighth of each rack. Once a node misses a probe, all of its machine are probed; once a rack does, all of the rack.
+That, and two of the rules below, [were later changed](a-half-deaf-coordinator.md) for a coordinator whose own link is full.
 
 | rule | without it |
 |---|---|

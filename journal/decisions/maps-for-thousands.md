@@ -65,7 +65,7 @@ Beyond Tidewell's 240,000 shards the drill makes further tables of 2,500, and ea
 
 ## The limits in brief
 
-Rounds of changes are 5 ms apart for a few clients, and up to half a second for thousands. Only 64 new clients fetch a large map at a time.
+Rounds of changes are 5 ms apart for a few clients, and up to half a second for thousands, or [for a thousand if the changes last](a-half-deaf-coordinator.md#fewer-packets-at-rest). Only 64 new clients fetch a large map at a time.
 
 Every client keeps a call open to the coordinator, and hears of changes to the *shard map* as they happen. News of heirs is sent as soon as their record is durable, in under 3 bytes a shard.
 The client at once resends what it had in flight to the dead owner, without waiting for a timeout. In the first 2 s an heir holds such requests while the shard opens, so [the news that it has opened waits](after-the-opens.md) that long.

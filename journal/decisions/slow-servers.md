@@ -60,3 +60,9 @@ By reading, the cap of a quarter counted only those that were being shunned, whi
 
 - **A slow server loses its shards** within seconds, if `balance` is on. Either way it gets no orphans and no new table's shards. It is slow if it keeps callers waiting for 15% of the time, and four times as long as its peers do, whether by its processor, its pauses or its link. One that is merely far busier is left alone, and so are all if all are slow. So is one with a shard that two other servers had when they became slow. At most a quarter of the servers are emptied.
   It is tested after 10 s, and then at doubling intervals of up to five minutes, and is an heir again once it passes. It is refilled after a second test a minute later, and each relapse doubles that wait, up to half an hour. A server that joins again must pass one test. The coordinator logs each verdict, and `refloat_slow_servers` counts them.
+
+## What emptying costs
+
+At 60 servers and 480 clients, three servers of a robbed machine were emptied at 30 moves a second, and the active coordinator took 1.7 cores meanwhile.
+By reading, that is the map: any steady trickle of moves kept its rounds at their cap of 10,000 replies a second. A lasting one [now gets 2,000](a-half-deaf-coordinator.md#fewer-packets-at-rest).
+Nor were those verdicts wrong. In two runs the servers that were emptied stayed slow at every test for 35 to 80 s. **The moves are therefore as many as before.**

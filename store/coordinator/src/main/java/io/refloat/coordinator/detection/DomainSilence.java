@@ -33,7 +33,7 @@ final class DomainSilence {
   /** Whether it began as the loss of the whole domain would. */
   final boolean isSudden;
 
-  /** Whether its nodes fell silent within half a second, so that the next time may be sudden. */
+  /** Whether it was sudden, or so nearly that the next time may be. */
   final boolean isNearlySudden;
 
   Stage stage;
@@ -58,11 +58,12 @@ final class DomainSilence {
     this.domain = domain;
     beganAt = round;
     nodes = domain.members.stream().filter(ProbedNode::wasEverHeard).map(it -> it.node).toList();
-    isNearlySudden = fellWithin(domain, NEARLY_TOGETHER);
+    boolean isBeyondChance = haveManyMachinesFallen(domain);
+    isNearlySudden = isBeyondChance || fellWithin(domain, NEARLY_TOGETHER);
     // A cut may reach a rack's machines one by one, and the last need have no file node.
     isSudden =
         fellWithin(domain, TOGETHER)
-            || haveManyMachinesFallen(domain)
+            || isBeyondChance
             || (isNearlySudden
                 && domain.machines.stream()
                     .anyMatch(it -> it.silence != null && it.silence.isSuspected()));
