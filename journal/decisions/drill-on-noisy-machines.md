@@ -37,14 +37,27 @@ Each choice errs towards a longer blackout.
 
 A run that lost fewer servers, under nine tenths of the shards or less log than planned has `shortfalls`. They are no violations, so `ok` stays true, but the command fails.
 
+## Probes that piled up
+
+The first run at 600 servers reached its fault. Its shards were open after 11.3 s, yet the nine busiest members took 20 to over 70 s. The cut was healed meanwhile, so the last of them took it for a stall, and all waited for ever.
+
+We suspected the client. But two of those members had scanned rows enough for about forty probes of each shard, all after the opens, where a quick member had one. So their false alarms had piled up, probably behind canaries that were not yet planted. A shard's check-and-puts go in turn, and each took up to a second there.
+**That is inferred from the counts, and was not reproduced on machines.** It was this change's own doing: it had stopped waiting for slow plantings, and forgot a probe whenever the server answered.
+
+- At most two probes of a shard are under way, and none before its canaries are planted.
+- Canaries are planted once, in the rehearsal, and with no thread of their own. So they are older at the fault than they were.
+- A member probes only when a call is slower than its slowest of late, or after a second.
+- After two roll calls of 3 s that nobody answers, the fault stands. A shard that has not answered 70 s after it is a violation, and the figures are still printed.
+
 ## The time before the fault
 
-These are single runs at 60 servers, on different machines, so they show sizes and no more.
+These are single runs, at 60 servers unless it says otherwise, on different machines, so they show sizes and no more.
 
 | step | before | after | why |
 |---|---|---|---|
 | giving 1,600 shards back | 61 s | 13 s | It flushed the whole table, so that no move's last edits would flush the new log. At 600 servers that is 240,000 files, at 2,300 a second. The traffic now rests, so nothing is handed over. And each move was awaited by a call of its own |
 | the log of a later loss | 29,000 rows/s a server, under traffic (a first loss) | 75,000 | The traffic rests until it is built |
+| the first log, at 600 servers | 13,000 rows/s a server, under traffic | 55,000, in the one round that had none | It overlapped the warm-up, to save time, and took 125 s. The traffic now starts after it |
 | the warm-up of a later loss | as long as the first | at most 15 s | The processes are warm |
 
 So later losses meet survivors that have not just flushed everything, and their figures are not comparable with earlier runs'. A drill that causes its own fault does as before.
@@ -67,7 +80,8 @@ In a member's profile at 60 servers the drill's code had 9% of the Java samples 
 
 | | the measurement that says so |
 |---|---|
-| Data at rest takes seven flushes, each of which walks the whole table. No operation flushes only some servers | 34 s of the first loss's 90 s of preparation |
+| Data at rest takes seven flushes, each of which walks the whole table. No operation flushes only some servers | 34 s at 60 servers, and 84 s at 600 |
 | The fault is the earliest last answer that any member had, and the end is the slowest member's. So a robbed member lengthens the blackout | 4.3 s on one member, and 1.6 to 2.0 on the others. `server_last_heard` and `last_answer_of_members_s` show it |
 | The check of the record gives each member a fixed part, and each loads every scan | 12 s for 24 million writes on four members |
 | A member that is silent for 30 s still ends the drill | Its record cannot be done without |
+| A member measures through a process that also carries load | At 600 servers the busiest had a second of their own requests unanswered before the fault |
