@@ -57,7 +57,7 @@ At 600 servers an heir's 300 reads go to nearly as many file nodes, so there is 
 ## Tried and dropped: small runs and files whole
 
 `8484a74cf` had a run of up to 12 KB read whole to open it, and put a file of one block into its outline. By the runs' usual sizes that would spare a first scan about three of twenty reads, and no round trip, since the large ones are read beside them.
-It also left small shards with no cold read at all. Nine tests of waiting for storage then had nothing to wait for, and the simulation's small shards would have lost that path too. So we took it out.
+It also left small shards with no cold read at all. Nine tests of waiting for storage then had nothing to wait for, and the simulation's small shards would have lost that path too. So we took it out. Small runs [are now read whole again](cold-heirs.md), and small files are not.
 
 ## The hot blocks are gone
 

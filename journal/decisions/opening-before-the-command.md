@@ -58,7 +58,7 @@ The gain needs a seal that is well ahead of the verdict, as it is in virtual tim
 
 ## What we got wrong
 
-- Storage in memory did not prepare fences. So neither the main seeds nor [the rehearsal](recovery-rehearsal.md) had ever run the code that fetched edits early, and would not have run this. It now does in the rehearsal and in half of the seeds. The others stand for HDFS, which cannot.
+- Storage in memory did not prepare fences. So neither the main seeds nor [the rehearsal](recovery-rehearsal.md) had ever run the code that fetched edits early, and would not have run this. It now does in the rehearsal and in half of the seeds. The rehearsal [still did not run it](cold-heirs.md) until much later. The others stand for HDFS, which cannot.
 - If a command overtook the preparation while that was reading the manifest, the preparation found no outlines and read every file by name. That is the usual order for a killed server. `FirstReadsTest` has the case.
 
 ## What is left

@@ -35,11 +35,6 @@ public record ReplaySource(
     boolean hasHoles,
     LostRuns lostRuns,
     boolean cleared) {
-  private static final IntFunction<ByteBuffer> ONLY_ONCE =
-      _ -> {
-        throw new UnsupportedOperationException();
-      };
-
   /** One that has lost nothing, and whose tail can be read only once. */
   public ReplaySource(
       Epoch epoch,
@@ -55,7 +50,7 @@ public record ReplaySource(
         runs,
         tail,
         bufferBytes,
-        ONLY_ONCE,
+        ReplaySource::onlyOnce,
         false,
         LostRuns.NONE,
         false);
@@ -76,7 +71,7 @@ public record ReplaySource(
         runs,
         emptyIterator(),
         0,
-        ONLY_ONCE,
+        ReplaySource::onlyOnce,
         hasHoles,
         LostRuns.NONE,
         cleared);
@@ -87,5 +82,9 @@ public record ReplaySource(
       Iterator<ByteBuffer> edits, long buffers, IntFunction<ByteBuffer> again, LostRuns lost) {
     return new ReplaySource(
         epoch, range, flushedThrough, runs, edits, buffers, again, hasHoles, lost, cleared);
+  }
+
+  private static ByteBuffer onlyOnce(int buffer) {
+    throw new UnsupportedOperationException("buffer " + buffer + " cannot be fetched again");
   }
 }
