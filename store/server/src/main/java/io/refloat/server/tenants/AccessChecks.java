@@ -20,7 +20,7 @@ public final class AccessChecks {
   private final Denials denials;
   private final Environment environment;
   private volatile Grants grants = Grants.NONE;
-  private final Supplier<Grants> latestGrants = () -> grants;
+  private final Supplier<Grants> latestGrants = this::grants;
 
   public AccessChecks(KnownRules rules, Environment environment) {
     this.environment = environment;
@@ -59,6 +59,10 @@ public final class AccessChecks {
   /** Whether a call that has no origin may have been made for a caller that grants bind. */
   public boolean needsOrigin() {
     return grants.areEnforced() && isNode(AccessControl.caller());
+  }
+
+  private Grants grants() {
+    return grants;
   }
 
   private static boolean isNode(Optional<CertificateHolder> caller) {
