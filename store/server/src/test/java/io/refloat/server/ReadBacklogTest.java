@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import io.refloat.protocol.data.Change;
 import io.refloat.protocol.data.DataGrpc;
 import io.refloat.protocol.data.Got;
+import io.refloat.protocol.data.Origin;
 import io.refloat.protocol.data.Outcome;
 import io.refloat.protocol.data.ReadReply;
 import io.refloat.protocol.data.ReadRequest;
@@ -112,6 +113,55 @@ class ReadBacklogTest {
 
           assertThat(reply.getResultsList()).allMatch(Got::hasRow);
           assertThat(bed.simulation.elapsed().minus(sent)).isLessThan(ofMillis(3 * 1_200 + 300));
+        });
+  }
+
+  @Test
+  void aGetOfAnInheritedShardPassesTheColdGetsThatItsHeirHadBefore() {
+    Testbed.runWithShard(
+        1,
+        (bed, heir, shard) -> {
+          TestServer dead = bed.server("dead");
+          ShardRecord orphan = bed.newShardOn(dead);
+          dead.put(orphan, "r", "v".repeat(9_000));
+          dead.put(orphan, "s", "v".repeat(90_000));
+          dead.obey(orphan.flush(1));
+          var backlog = ReadRequest.newBuilder();
+          for (int i = 1_000; i < 2_000; i++) {
+            heir.put(shard, "r" + i, "v");
+            heir.put(shard, "r" + i + "-filler", "v".repeat(9_000));
+            backlog.addGetsBuilder().setShardId(shard.id).setRow(ByteString.copyFromUtf8("r" + i));
+          }
+          bed.move(shard, heir, heir);
+          dead.node().kill();
+          bed.recover(dead.incarnation(), heir);
+          var slowly = new Fate.Succeed(ofMillis(200), ofMillis(200));
+          heir.storage().inject(Faults.on(Call.READ_FILE, "", slowly));
+          var ofBystanders = heir.send(DataGrpc.getReadMethod(), backlog.build());
+          bed.sleep(ofMillis(50));
+
+          assertThat(heir.read(orphan, "r").hasRow()).isTrue();
+          assertThat(ofBystanders).isNotDone();
+        });
+  }
+
+  @Test
+  void theRepliesOfAServerThatShedsSayWhatShareItWants() {
+    Testbed.runWithShard(
+        1,
+        (bed, server, shard) -> {
+          var flood = ReadRequest.newBuilder().setAcceptsParts(true);
+          flood.addGetsBuilder().setShardId(shard.id).setRow(ByteString.copyFromUtf8("r"));
+          flood.setOrigin(Origin.newBuilder().addWaited(3_000).setOffered(100));
+          ReadReply reply = server.send(DataGrpc.getReadMethod(), flood.build()).join();
+          assertThat(reply.getProgress().hasAdvice()).isFalse();
+
+          for (int i = 0; i < 40; i++) {
+            bed.sleep(ofMillis(50));
+            reply = server.send(DataGrpc.getReadMethod(), flood.build()).join();
+          }
+
+          assertThat(reply.getProgress().getAdvice().getWantedPerMille()).isBetween(1, 100);
         });
   }
 

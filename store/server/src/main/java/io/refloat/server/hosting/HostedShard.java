@@ -39,6 +39,7 @@ public final class HostedShard {
   }
 
   private final Supplier<Schema> schema;
+  private final boolean isInherited;
   private final HostingContext host;
   private final FlushTracker ledger;
   private final AtomicLong requests = new AtomicLong();
@@ -73,6 +74,7 @@ public final class HostedShard {
 
   HostedShard(ShardAssignment assignment, Supplier<Schema> schema, HostingContext host) {
     this.assignment = assignment;
+    isInherited = !assignment.bequests().isEmpty();
     this.schema = schema;
     this.host = host;
     this.compactions = new ShardCompactions(host.lifetime().environment());
@@ -141,7 +143,7 @@ public final class HostedShard {
 
   /** Whether it comes from a dead server, and callers may still be coming back from its outage. */
   public boolean isNewlyInherited() {
-    return !assignment.bequests().isEmpty()
+    return isInherited
         && (isOpening()
             || host.lifetime().environment().since(openedNanos).compareTo(Limits.CALL_TIMEOUT) < 0);
   }

@@ -119,9 +119,9 @@ public final class DataService {
     }
 
     @Override
-    public boolean isNewlyInherited(int index) {
+    public boolean waitsForRecovery(int index, boolean hasDetoured) {
       HostedShard hosted = desk.shards().find(new HostedShardId(operations.item(index).shardId()));
-      return hosted != null && hosted.isNewlyInherited();
+      return hosted != null && (hasDetoured || hosted.isOpening()) && hosted.isNewlyInherited();
     }
 
     @Override

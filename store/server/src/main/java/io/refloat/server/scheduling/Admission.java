@@ -1,7 +1,6 @@
 package io.refloat.server.scheduling;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.protobuf.ByteString;
 import io.refloat.protocol.data.Advice;
@@ -28,7 +27,6 @@ public final class Admission {
           .setHoldBack(true)
           .build();
 
-  private static final Duration LONGEST_PAUSE = Duration.ofSeconds(1);
 
   /** Longer than any timeout. The calls that have it keep their own order. */
   private static final Duration HEAD_START = Duration.ofDays(60);
@@ -44,8 +42,11 @@ public final class Admission {
     /** As it is on the wire, where 0 means that none was given. */
     int timeoutMillis(int index);
 
-    /** Whether its shard has only just come here from a dead server. */
-    default boolean isNewlyInherited(int index) {
+    /**
+     * Whether its shard is on its way here from a dead server. For one that has been held up
+     * elsewhere, also if it has only just come.
+     */
+    default boolean waitsForRecovery(int index, boolean hasDetoured) {
       return false;
     }
 
@@ -309,7 +310,8 @@ public final class Admission {
 
   private static boolean endsAnOutage(Call call) {
     for (int index = 0; index < call.items.count(); index++) {
-      if (waitedNanos(call.origin, index) < 0 && call.items.isNewlyInherited(index)) {
+      boolean hasDetoured = waitedNanos(call.origin, index) < 0;
+      if ((hasDetoured || index == 0) && call.items.waitsForRecovery(index, hasDetoured)) {
         return true;
       }
     }
@@ -373,25 +375,13 @@ public final class Admission {
         : watchOf(flowOf(index)).refusalAfter(call.kind, waited, isItsTurn, nowNanos);
   }
 
-  /**
-   * Each try costs the server the parsing of a whole call, so callers who came back every few
-   * milliseconds would take the processors from the very queue that they wait for.
-   */
-  private static Refusal noRoom(Flow flow) {
-    long pause = Math.min(flow.queueNanos() / 4, LONGEST_PAUSE.toNanos());
-    int millis = (int) NANOSECONDS.toMillis(pause);
-    return millis <= NO_ROOM.getRetryAfterMillis()
-        ? NO_ROOM
-        : NO_ROOM.toBuilder().setRetryAfterMillis(millis).build();
-  }
-
   private void refuseWhatHasNoRoom() {
     Refusal noRoom = null;
     for (int index = 0; index < call.items.count(); index++) {
       if (refusalAtTheDoor(index) == null
           && (held == null || room.isFullFor(flowOf(index), held.bytesEach(), endsAnOutage))) {
         if (noRoom == null) {
-          noRoom = noRoom(flowOf(index));
+          noRoom = RequestRoom.refusalFor(flowOf(index));
           watchOf(flowOf(index)).lackedRoom();
         }
         refuse(index, noRoom);

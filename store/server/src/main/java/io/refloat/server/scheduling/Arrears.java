@@ -48,6 +48,7 @@ final class Arrears {
   // Items a nanosecond.
   private double rate;
   private double peakRate;
+  private double rateBehindAQueue;
 
   private double shareServed = 1;
   private double stoodNanos;
@@ -76,6 +77,7 @@ final class Arrears {
   void writeOff() {
     behind = 0;
     flood = 0;
+    rateBehindAQueue = 0;
   }
 
   /** Says whether the flow is overloaded, which it can find only at the end of a period. */
@@ -116,6 +118,11 @@ final class Arrears {
     return rate;
   }
 
+  /** The most that a period has served since the queue last was empty. */
+  double rateBehindAQueue() {
+    return Math.max(rateBehindAQueue, rate);
+  }
+
   /** What part of the last period's offer that rate is. */
   double shareServed() {
     return shareServed;
@@ -129,6 +136,7 @@ final class Arrears {
     peakRate = Math.max(rate, peakRate * Math.max(1 - length / PEAK_MEMORY_NANOS, 0));
     boolean isBacklog = servedAgain > served / 2;
     boolean stands = isBacklog || longestWaitNanos >= HARMLESS_WAIT_NANOS;
+    rateBehindAQueue = stands ? Math.max(rateBehindAQueue, servedRate) : 0;
     // A stall is no sign that it is too slow.
     stoodNanos = stands ? stoodNanos + Math.min(length, 4.0 * PERIOD_NANOS) : 0;
     boolean mayPass = stoodNanos <= PASSES_WITHIN_NANOS;

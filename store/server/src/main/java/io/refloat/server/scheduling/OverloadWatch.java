@@ -102,8 +102,9 @@ final class OverloadWatch {
     } else if (isOverloaded) {
       // Also in a calm, which overlooks any load below its margin.
       double rate = arrears.values().stream().mapToDouble(Arrears::rate).sum();
+      double peak = arrears.values().stream().mapToDouble(Arrears::rateBehindAQueue).sum();
       long patience = Arrears.patienceNanos(served.timeoutNanos);
-      shedding = new Shedding(rate, arrearsOf(kind).shareServed(), patience, nowNanos);
+      shedding = new Shedding(rate, peak, arrearsOf(kind).shareServed(), patience, nowNanos);
     }
     return spell == null && isOverloaded;
   }

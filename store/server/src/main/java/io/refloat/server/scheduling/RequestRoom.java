@@ -1,5 +1,8 @@
 package io.refloat.server.scheduling;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.refloat.protocol.data.Refusal;
 import io.refloat.shard.budget.MemoryBudget;
 import io.refloat.shard.budget.MemoryBudget.Reservation;
 import io.refloat.shard.budget.MemoryBudget.Use;
@@ -13,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 final class RequestRoom {
   /** What one call holds. Its flows have equal parts of that. */
   record Held(List<Flow> flows, long bytesEach, boolean isOversized, Reservation reservation) {}
+
+  private static final long LONGEST_PAUSE_MILLIS = 1_000;
 
   private final MemoryBudget budget;
 
@@ -48,6 +53,17 @@ final class RequestRoom {
     var held = new Held(flows, counted / flows.size(), oversized, reservation);
     count(held, 1);
     return held;
+  }
+
+  /**
+   * Each try costs the server the parsing of a whole call, so callers who came back every few
+   * milliseconds would take the processors from the very queue that they wait for.
+   */
+  static Refusal refusalFor(Flow flow) {
+    long pause = Math.min(NANOSECONDS.toMillis(flow.queueNanos()) / 4, LONGEST_PAUSE_MILLIS);
+    return pause <= Admission.NO_ROOM.getRetryAfterMillis()
+        ? Admission.NO_ROOM
+        : Admission.NO_ROOM.toBuilder().setRetryAfterMillis((int) pause).build();
   }
 
   void giveBack(Held held) {

@@ -77,9 +77,10 @@ final class Shedding {
   private boolean hearsOfThePast;
 
   /**
+   * @param peakRate what the long queue that led to this has shown to be possible
    * @param share what part of the load {@code servedRate} is
    */
-  Shedding(double servedRate, double share, long patienceNanos, long nowNanos) {
+  Shedding(double servedRate, double peakRate, double share, long patienceNanos, long nowNanos) {
     beganNanos = nowNanos;
     periodBeganNanos = nowNanos;
     lastExcessNanos = nowNanos;
@@ -88,7 +89,7 @@ final class Shedding {
     leastWaitNanos = mostAllowedNanos;
     recentRate = servedRate;
     usualRate = servedRate;
-    peakRate = servedRate;
+    this.peakRate = peakRate;
     wanted = Math.max(share, LEAST_WANTED);
     advice = adviceOf(wanted, allowedNanos);
     refusal = refusalFor(advice);
@@ -162,7 +163,7 @@ final class Shedding {
     boolean isExcess =
         isCalm
             ? late > 0 && demandRate > MARGIN * peakRate
-            : (late > 0 || wanted < NEARLY_ALL) && offeredRate / wanted > NEARLY_ALL * peakRate;
+            : (late > 0 || wanted < NEARLY_ALL) && offeredRate / wanted > usualRate;
     if (isExcess) {
       lastExcessNanos = periodBeganNanos + PERIOD_NANOS;
     }

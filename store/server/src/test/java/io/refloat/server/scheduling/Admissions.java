@@ -9,7 +9,7 @@ public final class Admissions {
   private record Alike(int count, long table, int timeout, boolean isInherited)
       implements Admission.Items {
     @Override
-    public boolean isNewlyInherited(int index) {
+    public boolean waitsForRecovery(int index, boolean hasDetoured) {
       return isInherited;
     }
 
