@@ -176,6 +176,7 @@ final class ScriptedCluster {
     final long incarnation;
     final SimulatedNode node;
     final List<WriteRequest> requests = new ArrayList<>();
+    final List<ReadRequest> reads = new ArrayList<>();
     Function<Change, Outcome> onChange = _ -> Outcome.getDefaultInstance();
     int creditBytes;
     UnaryOperator<Progress.Builder> progress = it -> it;
@@ -227,6 +228,7 @@ final class ScriptedCluster {
     }
 
     private ReadReply read(ReadRequest request) {
+      reads.add(request);
       return ReadReply.newBuilder()
           .addAllResults(request.getGetsList().stream().map(onGet).toList())
           .build();

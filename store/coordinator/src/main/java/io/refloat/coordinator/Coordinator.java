@@ -9,6 +9,7 @@ import io.refloat.coordinator.core.TermMetrics;
 import io.refloat.coordinator.detection.ClusterTopology;
 import io.refloat.coordinator.detection.DomainWatch;
 import io.refloat.coordinator.detection.FencePreparer;
+import io.refloat.coordinator.detection.VerdictRelay;
 import io.refloat.coordinator.format.ClusterDomain;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterImage;
@@ -47,6 +48,8 @@ import io.refloat.protocol.control.JoinRequest;
 import io.refloat.protocol.control.MembershipGrpc;
 import io.refloat.protocol.inspection.InspectionGrpc;
 import io.refloat.protocol.security.Proxies;
+import io.refloat.protocol.silence.SilenceGrpc;
+import io.refloat.protocol.silence.SilenceReportReply;
 import io.refloat.protocol.tenants.TenantsGrpc;
 import io.refloat.protocol.usage.UsageGrpc;
 import io.refloat.storage.FencedLog.Span;
@@ -77,7 +80,10 @@ public final class Coordinator implements AutoCloseable {
   private final ClusterTopology topology;
   private final FencePreparer fences;
   private final SilenceFeed silence = new SilenceFeed();
+  private final Succession succession;
   private final DomainWatch domains;
+  private final CompletableFuture<DomainWatch> watching = new CompletableFuture<>();
+  private final VerdictRelay verdicts;
   private final ServerConnections connections;
   private final Timekeeping.Host clocks;
   private final AtomicReference<@Nullable CoordinatorLeader> leadership = new AtomicReference<>();
@@ -113,6 +119,7 @@ public final class Coordinator implements AutoCloseable {
     topology = new ClusterTopology(storage, known::all);
     fences =
         new FencePreparer(storage, topology, environment, settings.timeouts(), this::sealedAhead);
+    succession = new Succession(settings, environment, network, topology, silence);
     String machine = TimeWire.machine(settings.advertised().host(), settings.rack());
     clocks =
         new Timekeeping.Host(
@@ -145,12 +152,15 @@ public final class Coordinator implements AutoCloseable {
             known,
             topology,
             fences,
+            () -> succession.planHeirs(runner),
             seekers,
             starvation,
             environment,
             network,
             settings.timeouts());
+    verdicts = new VerdictRelay(environment, network, settings.timeouts(), silence, runner::status);
     domains = watchDomains(address, network);
+    watching.complete(domains);
     connections =
         new ServerConnections(
             network,
@@ -233,6 +243,7 @@ public final class Coordinator implements AutoCloseable {
   public void close() {
     connections.close();
     domains.close();
+    verdicts.close();
     lookout.close();
     starvation.close();
     runner.close();
@@ -270,6 +281,7 @@ public final class Coordinator implements AutoCloseable {
         new CoordinatorLeader(
             term, settings, clocks, known::all, topology, fences, stop, () -> leadership.set(null));
     next.stepWatcher = () -> stepWatcher;
+    next.headStart = succession.headStartOf(term.engine().generation(), started.join());
     leadership.set(next);
     return next;
   }
@@ -283,6 +295,12 @@ public final class Coordinator implements AutoCloseable {
           return started.thenCompose(
               it -> seekers.hold(ask, it::status).thenApply(_ -> locate(ask, it.status())));
         });
+    routes.add(
+        SilenceGrpc.getReportMethod(),
+        verdict ->
+            watching
+                .thenAccept(it -> it.lostElsewhere(verdict.getLostRacksList()))
+                .thenApply(_ -> SilenceReportReply.getDefaultInstance()));
     add(routes, InspectionGrpc.getGetOverviewMethod(), (to, _) -> to.inspection.overview());
     add(routes, InspectionGrpc.getFindShardsMethod(), (to, ask) -> to.inspection.findShards(ask));
     add(routes, UsageGrpc.getReportMethod(), (to, ask) -> to.usage.report(ask));

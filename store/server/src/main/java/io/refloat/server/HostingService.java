@@ -18,6 +18,7 @@ import io.refloat.protocol.control.FetchEditsReply;
 import io.refloat.protocol.control.FetchEditsRequest;
 import io.refloat.protocol.control.HostingGrpc;
 import io.refloat.protocol.control.InspectReply;
+import io.refloat.protocol.control.InspectRequest;
 import io.refloat.protocol.control.PrepareReply;
 import io.refloat.protocol.control.PrepareRequest;
 import io.refloat.protocol.waves.WaveService;
@@ -57,7 +58,7 @@ final class HostingService {
     var cuts = new ReadersCuts(routes);
     routes
         .addBlocking(HostingGrpc.getCommandMethod(), process.environment(), this::command)
-        .addBlocking(HostingGrpc.getFetchEditsMethod(), process.environment(), this::fetchEdits)
+        .add(HostingGrpc.getFetchEditsMethod(), this::fetchEdits)
         .addBlocking(
             HostingGrpc.getChooseSplitKeyMethod(),
             process.environment(),
@@ -67,7 +68,7 @@ final class HostingService {
         .add(
             HostingGrpc.getWitnessMethod(),
             _ -> CompletableFuture.completedFuture(process.clock().report()))
-        .addBlocking(HostingGrpc.getInspectMethod(), process.environment(), _ -> inspect());
+        .addBlocking(HostingGrpc.getInspectMethod(), process.environment(), this::inspect);
     WaveService.addTo(
         routes, process.network(), process.environment(), process.settings().timeouts());
   }
@@ -95,11 +96,11 @@ final class HostingService {
     return CompletableFuture.completedFuture(drafts.keep(request));
   }
 
-  private FetchEditsReply fetchEdits(FetchEditsRequest request) throws InterruptedException {
+  private CompletableFuture<FetchEditsReply> fetchEdits(FetchEditsRequest request) {
     WalSplitter stretches = living(request.getSplitterIncarnation()).stretches();
-    var answer =
-        stretches.take(RecoveryWire.decode(request), RecoveryContext.SPLITTER_ANSWERS_WITHIN);
-    return RecoveryWire.encode(answer);
+    return stretches
+        .take(RecoveryWire.decode(request), RecoveryContext.SPLITTER_ANSWERS_WITHIN)
+        .thenApply(RecoveryWire::encode);
   }
 
   private ChooseSplitKeyReply chooseSplitKey(ChooseSplitKeyRequest request, ReadersCuts cuts) {
@@ -153,7 +154,7 @@ final class HostingService {
                 .build());
   }
 
-  private InspectReply inspect() {
+  private InspectReply inspect(InspectRequest request) {
     ServerCounters counters = process.counters();
     var reply =
         InspectReply.newBuilder()
@@ -175,7 +176,12 @@ final class HostingService {
             .setRequestsRefused(counters.requestsRefused().sum());
     Incarnation incarnation = incarnations.current();
     if (incarnation != null) {
-      incarnation.describe(reply.setInherited(incarnation.inherited()));
+      incarnation.describe(reply);
+      if (request.getDeadCount() > 0) {
+        incarnation.describeInheritance(request.getDeadList(), reply);
+      } else {
+        reply.setInherited(incarnation.inherited());
+      }
     }
     return reply.build();
   }

@@ -9,9 +9,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -23,38 +23,16 @@ import java.util.stream.Stream;
  * most racks answered in it, so trouble of the observer's own, or of everything, blames nobody.
  */
 final class DomainDetector {
-  private static final int ROUNDS_TO_SUSPECT = 2;
   static final int ROUNDS_TO_GIVE_UP = 5;
 
-  /** While all is well, each node is probed once in so many rounds, and each rack in every one. */
-  private static final int ROUNDS_FOR_ALL = 8;
-
-  /**
-   * The kernel keeps a probe to a dead machine of its own subnet for seconds, in the buffer that
-   * all probes share. So only this many absent nodes are tried at a time, in turn.
-   */
-  private static final int ABSENT_AT_ONCE = 20;
-
   /** A silence that lasts longer than a server's may is an outage, and no false alarm. */
-  private static final int LONGEST_STALL = Timeouts.PROBES_PER_SILENCE;
+  static final int LONGEST_STALL = Timeouts.PROBES_PER_SILENCE;
 
   /** By now every slower detector has noticed, and the hint is withdrawn. */
-  private static final int ROUNDS_TO_DISMISS = 2 * LONGEST_STALL;
-
-  /** Ten minutes, as shipped. */
-  private static final int STALL_REMEMBERED = 300 * LONGEST_STALL;
-
-  /** Limits are at least this many times the silences that have lately proved harmless. */
-  private static final int TIMES_THE_NOISE = 3;
-
-  /** For each round, so that a harmless silence counts half after ten seconds. */
-  private static final double NOISE_KEPT = Math.pow(0.5, 1.0 / (5 * LONGEST_STALL));
+  static final int ROUNDS_TO_DISMISS = 2 * LONGEST_STALL;
 
   /** Machines of so many racks do not fail together, but a slow observer misses them together. */
   private static final int RACKS_BEYOND_CHANCE = 3;
-
-  /** A minute, as shipped. */
-  private static final int SUSPICION_REMEMBERED = 30 * LONGEST_STALL;
 
   /** What the detector finds. Called as it does, and must not call back. */
   interface Findings {
@@ -70,24 +48,20 @@ final class DomainDetector {
   }
 
   private final Findings findings;
+  private final ProbeTargets choice = new ProbeTargets();
+  private final SilenceLimits limits = new SilenceLimits();
   private final Map<String, FailureDomain> racks = new TreeMap<>();
   private final Map<String, FailureDomain> machines = new TreeMap<>();
   private final List<DomainSilence> suspicions = new ArrayList<>();
   private Map<WatchedNode, ProbedNode> nodes = new HashMap<>();
   private long round;
   private int blindRounds;
-  private int absentTurn;
   private long blameFrom;
 
   /** Until this round it may have missed echoes, and keeps a suspicion quiet until seconded. */
   private long trustedFrom;
 
   private boolean isSilenceScattered;
-
-  /** Among hundreds of machines one has always just stalled, which says nothing about racks. */
-  private double rackNoise;
-
-  private double machineNoise;
 
   DomainDetector(Findings findings) {
     this.findings = findings;
@@ -126,10 +100,17 @@ final class DomainDetector {
   /** Judges the round that has ended, and says whom to probe in the next. */
   List<ProbedNode> nextRound() {
     round++;
-    rackNoise *= NOISE_KEPT;
-    machineNoise *= NOISE_KEPT;
+    limits.nextRound();
     boolean counts = hearsMostRacks() && round >= blameFrom;
-    boolean isSilenceEverywhere = surveyMachines();
+    LongSummaryStatistics silent = survey(this::hasJustFallenSilent);
+    isSilenceScattered = silent.getCount() >= RACKS_BEYOND_CHANCE;
+    boolean isSilenceEverywhere = isEverywhere(silent);
+    // Echoes that take over a round put every machine in doubt, so a first miss then says nothing.
+    boolean areEchoesLate = isEverywhere(survey(FailureDomain::isInDoubt));
+    Predicate<FailureDomain> mayCount =
+        machine ->
+            !isSilenceEverywhere
+                && (!areEchoesLate || (machine.silence != null && machine.silence.beganAt < round));
     if (isSilenceEverywhere || blindRounds > 0) {
       trustedFrom = round + ROUNDS_TO_GIVE_UP;
     }
@@ -138,19 +119,22 @@ final class DomainDetector {
       judge(rack, counts);
       for (FailureDomain machine : rack.machines) {
         if (rack.silence == null) {
-          machine.longestStall = Math.max(stallOf(machine), stallOf(rack));
-          machine.stalledAt = Math.max(machine.stalledAt, rack.stalledAt);
-          judge(machine, counts && !isSilenceEverywhere);
+          limits.shareStalls(rack, machine);
+          judge(machine, counts && mayCount.test(machine));
         } else if (machine.silence != null && !machine.silence.isSuspected()) {
           machine.silence = null; // it is the rack's
         }
       }
       rack.members.forEach(ProbedNode::endRound);
-      chooseTargets(rack, targets);
+      DomainSilence whole = rack.silence;
+      choice.choose(
+          rack,
+          it -> blindRounds == 0 && (whole == null ? mayCount.test(it) : !whole.hadVerdict),
+          round,
+          targets);
     }
-    if (round % (2 * ROUNDS_FOR_ALL) == 0) {
-      chooseAbsent(targets);
-    }
+    pairSilentRacks();
+    choice.chooseAbsent(racks.values(), round, targets);
     targets.forEach(ProbedNode::probed);
     suspicions.removeIf(it -> !it.isSuspected() || isOld(it));
     return targets;
@@ -177,6 +161,22 @@ final class DomainDetector {
     }
   }
 
+  /**
+   * Another coordinator has given the rack up, which holds here unless it has just been heard. But
+   * one machine may only be stalling, and should not be lost by the shortest of several limits.
+   */
+  void lostElsewhere(String name) {
+    FailureDomain rack = racks.get(name);
+    DomainSilence silence = rack == null || rack.machines.size() < 2 ? null : rack.silence;
+    if (silence != null && !silence.hadVerdict && !isOld(silence)) {
+      if (!suspicions.contains(silence)) {
+        suspicions.add(silence);
+      }
+      silence.isShown = true;
+      giveUp(silence);
+    }
+  }
+
   SilentNodes silentNodes() {
     if (suspicions.isEmpty()) {
       return SilentNodes.NONE;
@@ -198,29 +198,37 @@ final class DomainDetector {
         .map(it -> it.node);
   }
 
+  private void pairSilentRacks() {
+    List<DomainSilence> silent =
+        racks.values().stream().flatMap(it -> Stream.ofNullable(it.silence)).toList();
+    silent.forEach(one -> silent.forEach(one::accompany));
+  }
+
   /** Racks come back one by one from a trouble that most had, so the last get as long again. */
   private boolean hearsMostRacks() {
     int heard = 0;
     int present = 0;
     for (FailureDomain rack : racks.values()) {
       heard += rack.any(ProbedNode::isHeard) ? 1 : 0;
-      present += rack.any(DomainDetector::isPresent) ? 1 : 0;
+      present += rack.any(ProbedNode::isPresent) ? 1 : 0;
     }
     blindRounds = 2 * heard > present ? 0 : Math.min(blindRounds + 1, LONGEST_STALL);
     excuse(blindRounds);
     return blindRounds == 0;
   }
 
-  /** Returns whether so many machines are silent that the fault must be the network's, or ours. */
-  private boolean surveyMachines() {
-    LongSummaryStatistics byRack =
-        racks.values().stream()
-            .filter(rack -> rack.silence == null)
-            .mapToLong(rack -> rack.machines.stream().filter(this::hasJustFallenSilent).count())
-            .filter(it -> it > 0)
-            .summaryStatistics();
-    isSilenceScattered = byRack.getCount() >= RACKS_BEYOND_CHANCE;
-    return isSilenceScattered && byRack.getSum() > racks.size();
+  /** The numbers of such machines, in the racks that answer and have any. */
+  private LongSummaryStatistics survey(Predicate<FailureDomain> condition) {
+    return racks.values().stream()
+        .filter(rack -> rack.silence == null)
+        .mapToLong(rack -> rack.machines.stream().filter(condition).count())
+        .filter(it -> it > 0)
+        .summaryStatistics();
+  }
+
+  /** Whether they are so many that the fault must be the network's, or ours. */
+  private boolean isEverywhere(LongSummaryStatistics byRack) {
+    return byRack.getCount() >= RACKS_BEYOND_CHANCE && byRack.getSum() > racks.size();
   }
 
   private boolean hasJustFallenSilent(FailureDomain machine) {
@@ -240,7 +248,7 @@ final class DomainDetector {
       if (silence != null) {
         end(silence);
       }
-    } else if (silence != null || isInDoubt(domain)) {
+    } else if (silence != null || domain.isInDoubt()) {
       domain.silence = silence == null ? new DomainSilence(domain, round) : silence;
       if (isOld(domain.silence)) {
         domain.silence.stage = Stage.DISMISSED;
@@ -253,17 +261,11 @@ final class DomainDetector {
 
   private void advance(DomainSilence silence) {
     silence.rounds++;
-    double ofMachines = isSilenceScattered ? ROUNDS_TO_GIVE_UP : machineNoise;
-    double noise = silence.domain.isRack() ? rackNoise : ofMachines;
-    double stretch = Math.max(1, TIMES_THE_NOISE * noise / ROUNDS_TO_GIVE_UP);
-    int usual = Math.max((int) (ROUNDS_TO_GIVE_UP * stretch), ownLimitOf(silence.domain));
-    // A recovery needs no longer a head start for a longer limit, and machines stall in crowds.
-    int untilSuspected =
-        silence.domain.isRack()
-            ? (int) (ROUNDS_TO_SUSPECT * stretch)
-            : usual - Inquiry.ROUNDS_FOR_ANSWERS;
+    boolean isStallLikely =
+        (isSilenceScattered && !silence.domain.isRack()) || beganAmidARecovery(silence);
+    SilenceLimits.Limit limit = limits.of(silence.domain, isStallLikely);
     Inquiry inquiry = silence.inquiry;
-    if (silence.stage == Stage.BRIEF && silence.rounds >= untilSuspected) {
+    if (silence.stage == Stage.BRIEF && silence.rounds >= limit.toSuspect()) {
       silence.stage = Stage.SUSPECTED;
       silence.isShown = round >= trustedFrom;
       suspicions.add(silence);
@@ -273,103 +275,36 @@ final class DomainDetector {
       findings.suspected(silence);
     }
     silence.isShown |= inquiry.isSeconded();
-    // One that has raised a false alarm must outlast that, however often it flaps.
     if (silence.stage == Stage.SUSPECTED
         && inquiry.allowsVerdictIn(silence.rounds)
-        && silence.rounds >= usual + stallOf(silence.domain)) {
-      silence.stage = Stage.LOST;
-      silence.hadVerdict = true;
-      findings.lost(silence);
+        && silence.rounds >= limit.toGiveUp()) {
+      giveUp(silence);
     }
   }
 
+  private void giveUp(DomainSilence silence) {
+    silence.stage = Stage.LOST;
+    silence.hadVerdict = true;
+    silence.lostAt = round;
+    findings.lost(silence);
+  }
+
+  /** A rack's heirs fill their machines, which then stall. A second recovery would add to that. */
+  private boolean beganAmidARecovery(DomainSilence silence) {
+    return suspicions.stream()
+        .anyMatch(
+            it -> it.domain.isRack() && it.stage == Stage.LOST && it.lostAt < silence.beganAt);
+  }
+
   private void end(DomainSilence silence) {
-    FailureDomain domain = silence.domain;
-    domain.silence = null;
-    long lasted = round - silence.beganAt;
-    boolean flaps =
-        silence.hadVerdict || (stallOf(domain) > 0 && silence.rounds >= ROUNDS_TO_GIVE_UP);
-    if (silence.isNearlySudden && !flaps) {
-      int noise = Math.min(silence.rounds, ROUNDS_TO_GIVE_UP);
-      machineNoise = Math.max(machineNoise, noise);
-      rackNoise = Math.max(rackNoise, domain.isRack() ? noise : 0);
-      if (silence.rounds >= ROUNDS_TO_SUSPECT) {
-        harmlessSilencesOf(domain).put(round, noise);
-      }
-    } else if (silence.isSudden && lasted <= LONGEST_STALL) {
-      domain.longestStall = Math.max(stallOf(domain), (int) lasted);
-      domain.stalledAt = round;
-    }
+    silence.domain.silence = null;
+    limits.learnFromEndOf(silence);
     findings.ended(silence);
     silence.stage = Stage.DISMISSED;
   }
 
-  /** One that has long been away casts no doubt on its neighbours. */
-  private static boolean isPresent(ProbedNode node) {
-    return node.answeredWithin(ROUNDS_TO_DISMISS);
-  }
-
-  private static boolean isInDoubt(FailureDomain domain) {
-    return domain.any(it -> it.isAwaited() && isPresent(it));
-  }
-
-  /**
-   * One brief silence may be chance. A domain that keeps having them is on an unsteady host, or is
-   * short of memory, and will have a longer one. So each but the longest adds to its own limit.
-   */
-  private int ownLimitOf(FailureDomain domain) {
-    var silences =
-        harmlessSilencesOf(domain).values().stream().mapToInt(it -> it).summaryStatistics();
-    long repeated = silences.getCount() == 0 ? 0 : silences.getSum() - silences.getMax();
-    return (int) Math.min(ROUNDS_TO_GIVE_UP + repeated, TIMES_THE_NOISE * ROUNDS_TO_GIVE_UP);
-  }
-
-  private NavigableMap<Long, Integer> harmlessSilencesOf(FailureDomain domain) {
-    domain.harmlessSilences.headMap(round - SUSPICION_REMEMBERED).clear();
-    return domain.harmlessSilences;
-  }
-
-  private int stallOf(FailureDomain domain) {
-    return round - domain.stalledAt < STALL_REMEMBERED ? domain.longestStall : 0;
-  }
-
   private boolean isOld(DomainSilence silence) {
     return round - silence.beganAt > ROUNDS_TO_DISMISS;
-  }
-
-  /**
-   * Where a node has lately missed a probe, all that could vouch for it are probed. Otherwise those
-   * that answer take turns, and those that have long been away are tried now and then.
-   */
-  private void chooseTargets(FailureDomain rack, List<ProbedNode> targets) {
-    int size = rack.members.size();
-    for (int due = Math.ceilDiv(size, ROUNDS_FOR_ALL), seen = 0; due > 0 && seen < size; seen++) {
-      rack.turn = (rack.turn + 1) % size;
-      if (rack.silence == null && rack.members.get(rack.turn).answeredWithin(0)) {
-        targets.add(rack.members.get(rack.turn));
-        due--;
-      }
-    }
-    for (FailureDomain machine : rack.machines) {
-      boolean isInDoubt = rack.silence != null || isInDoubt(machine);
-      for (ProbedNode member : machine.members) {
-        if (isPresent(member) ? isInDoubt : !member.isAwaited()) {
-          targets.add(member);
-        }
-      }
-    }
-  }
-
-  private void chooseAbsent(List<ProbedNode> targets) {
-    List<ProbedNode> absent =
-        racks.values().stream()
-            .flatMap(rack -> rack.members.stream())
-            .filter(it -> !isPresent(it) && it.isAwaited())
-            .toList();
-    for (int i = 0; i < Math.min(absent.size(), ABSENT_AT_ONCE); i++) {
-      absentTurn = (absentTurn + 1) % absent.size();
-      targets.add(absent.get(absentTurn));
-    }
   }
 
   private static Set<String> addressesOf(List<DomainSilence> silences) {

@@ -2,6 +2,7 @@ package io.refloat.coordinator.detection;
 
 import io.refloat.environment.Timeouts;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** One silence of a {@link FailureDomain}, from the first probe that it missed to its next echo. */
 final class DomainSilence {
@@ -37,6 +38,9 @@ final class DomainSilence {
 
   Stage stage;
 
+  /** Of a rack with too few nodes to tell its loss from a pause, until it has been judged. */
+  private boolean needsCompany;
+
   /** Those in which most racks answered. */
   int rounds;
 
@@ -47,6 +51,9 @@ final class DomainSilence {
 
   boolean hadVerdict;
 
+  /** The round of that verdict. */
+  long lostAt;
+
   DomainSilence(FailureDomain domain, long round) {
     this.domain = domain;
     beganAt = round;
@@ -55,10 +62,23 @@ final class DomainSilence {
     // A cut may reach a rack's machines one by one, and the last need have no file node.
     isSudden =
         fellWithin(domain, TOGETHER)
+            || haveManyMachinesFallen(domain)
             || (isNearlySudden
                 && domain.machines.stream()
                     .anyMatch(it -> it.silence != null && it.silence.isSuspected()));
     stage = isSudden ? Stage.BRIEF : Stage.DISMISSED;
+    needsCompany = !isSudden && domain.isRack() && !domain.any(it -> it.node.isFileNode());
+  }
+
+  /**
+   * A coordinator may have a rack to itself. If that falls silent together with another, then both
+   * have one cause, and a recovery is waiting for the takeover.
+   */
+  void accompany(DomainSilence other) {
+    if (needsCompany && other.isSudden && Math.abs(beganAt - other.beganAt) <= TOGETHER) {
+      needsCompany = false;
+      stage = Stage.BRIEF;
+    }
   }
 
   /** A node that was away already says nothing: one pause of the last would pass for a loss. */
@@ -67,6 +87,13 @@ final class DomainSilence {
         domain.members.stream().filter(it -> it.answeredWithin(rounds)).toList();
     return fallen.size()
         >= (fallen.stream().anyMatch(it -> it.node.isFileNode()) ? 2 : BEYOND_CHANCE);
+  }
+
+  /** However raggedly: echoes may be late, and no pause of the last few explains the rest. */
+  private static boolean haveManyMachinesFallen(FailureDomain rack) {
+    Predicate<ProbedNode> wasThere = it -> it.answeredWithin(DomainDetector.LONGEST_STALL);
+    return rack.machines.stream().filter(it -> it.any(wasThere)).count() > 1
+        && rack.members.stream().filter(wasThere).count() >= BEYOND_CHANCE;
   }
 
   boolean isSuspected() {

@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -63,6 +64,7 @@ final class Strike {
       Effort calm,
       Optional<CpuPerWrite> cost,
       Blackout blackout,
+      List<Long> lastAnswerOfMembers,
       Optional<Long> electionNanos,
       Optional<Usage> spent) {}
 
@@ -90,34 +92,46 @@ final class Strike {
       site.getReady();
       run.pass(warmUp.dividedBy(3), "live traffic before the probe's rehearsal");
       run.step("rehearsing the probe");
-      List<Duration> rehearsals = prober.rehearse(doomed, survivors);
-      List<InspectReply> early = survey();
+      List<Probe> probes = prober.makeProbes(doomed);
+      List<Duration> rehearsals = prober.rehearse(probes, survivors);
+      List<InspectReply> early = survey(List.of());
       Supplier<Optional<CpuPerWrite>> meter = site.meterWrites();
       run.pass(warmUp.minus(warmUp.dividedBy(3)), "live traffic before the fault");
       Optional<CpuPerWrite> cost = meter.get();
 
       site.placeLeaders(warmUp);
-      run.step("planting the canaries");
-      List<Probe> probes = prober.makeProbes(doomed);
+      if (!site.followsTheMap()) {
+        probes = prober.makeProbes(doomed);
+      }
       // On a starved machine that burst of writes can itself bring on an election.
       while (site.placeLeaders(warmUp)) {
         probes = prober.makeProbes(doomed);
       }
-      List<InspectReply> before = survey();
+      List<InspectReply> before = survey(List.of());
       Effort calm = team.fromFirst("the calm", Effort.class, () -> Effort.between(early, before));
       run.step("before the fault, " + calm);
       ClientWaits waits = session.load().watchClients();
       List<Fall> own = awaitBack(probes, site.lose(probes));
       Optional<Usage> spent = site.spentSinceFault();
       Blackout blackout = blackoutOf(own, before, coordinators);
-      return new Result(rehearsals, waits, calm, cost, blackout, site.electionNanos(), spent);
+      List<Long> ends =
+          team.gather("the members' last answers", Long.class, List.of(endOf(own, blackout)));
+      return new Result(rehearsals, waits, calm, cost, blackout, ends, site.electionNanos(), spent);
     }
   }
 
-  private List<InspectReply> survey() {
+  /** A member that is short of processors shows here, whichever heirs it asked. */
+  private static long endOf(List<Fall> own, Blackout blackout) {
+    var counted = new HashSet<>(blackout.orphans());
+    return own.stream()
+        .mapToLong(fall -> fall.with(counted::contains).lastBackNanos())
+        .reduce(blackout.faultNanos(), Math::max);
+  }
+
+  private List<InspectReply> survey(List<Long> dead) {
     return session
         .inspector()
-        .survey(surveyed, Collections.min(List.of(site.patience(), LONGEST_SURVEY)));
+        .surveyHeirs(surveyed, dead, Collections.min(List.of(site.patience(), LONGEST_SURVEY)));
   }
 
   private List<Fall> awaitBack(List<Probe> probes, List<CompletableFuture<Fall>> falls)
@@ -145,16 +159,17 @@ final class Strike {
     for (Fall fall : own) {
       Duration away = Duration.ofNanos(fall.lastBackNanos() - fall.faultNanos());
       run.step(
-          "%d shards of %s were back %.3f s after its loss"
+          "%d probes of %s's shards were answered %.3f s after its loss"
               .formatted(fall.orphans().size(), fall.victim().name(), seconds(away)));
     }
     List<Fall> seen = team.gather("the end of the blackout", Fall.class, own);
-    List<InspectReply> after = survey();
     List<Victim> victims = seen.stream().map(Fall::victim).distinct().toList();
     Recoveries recoveries =
         team.fromFirst(
             "the recoveries", Recoveries.class, () -> Recoveries.await(session, victims, watch));
     Casualties casualties = site.sift(seen, recoveries);
+    List<InspectReply> after =
+        survey(Blackout.victimsOf(casualties.falls()).stream().map(Victim::incarnation).toList());
     List<Work> work =
         Work.between(before, after, lastAnswers(casualties.falls()), session.inspector());
     var blackout =
