@@ -27,7 +27,6 @@ public final class Admission {
           .setHoldBack(true)
           .build();
 
-
   /** Longer than any timeout. The calls that have it keep their own order. */
   private static final Duration HEAD_START = Duration.ofDays(60);
 
