@@ -62,13 +62,13 @@ public final class EditFuzz implements FuzzTarget {
   public static List<byte[]> bodies() {
     byte[] text = {'a', 'b'};
     var receipt = new EditHeader(new ChangeId(1, 2, 3, 1), new Outcome.Applied(List.of(5L)), 7);
-    List<NewCell> cells =
-        List.of(
-            NewCell.DELETE_ROW,
-            NewCell.deleteFamily(1),
-            NewCell.deleteColumn(1, text),
-            new NewCell(CellType.PUT, 1, text, 7, false, 0, text),
-            new NewCell(CellType.PUT, 2, text, 9, true, 3, text));
+    NewCell[] cells = {
+      NewCell.DELETE_ROW,
+      NewCell.deleteFamily(1),
+      NewCell.deleteColumn(1, text),
+      new NewCell(CellType.PUT, 1, text, 7, false, 0, text),
+      new NewCell(CellType.PUT, 2, text, 9, true, 3, text)
+    };
     byte[] edit = EditFormat.encode(text, new Sequence(1, 1), receipt, cells);
     var horizon = new Horizon(1, new KeyRange(text, new byte[0]), new Sequence(1, 2), 8);
     byte[] second = new HorizonEdit(new Horizons(List.of(horizon))).encode(horizon.loggedAt());
