@@ -134,9 +134,7 @@ public final class CommandHandler {
     for (ShardCommand open : request.getOpensList()) {
       shards.expect(new HostedShardId(open.getShardId()), opener.longestHold());
     }
-    // A recovery gets healthy servers suspected, and their drafts would double an heir's work.
-    boolean declines = shards.hasJustInherited();
-    opener.prepare(declines ? request.toBuilder().clearOpens().clearManifest().build() : request);
+    opener.prepare(request, shards.hasJustInherited());
   }
 
   /** Not by {@code allOf}, which would leave something on every slow command at each repeat. */

@@ -22,6 +22,8 @@ import io.refloat.protocol.control.RecordFilesReply;
 import io.refloat.protocol.control.RecordFilesRequest;
 import io.refloat.protocol.control.RecordManifestRequest;
 import io.refloat.protocol.control.ShardCommand;
+import io.refloat.server.hosting.Recorded.Repeat;
+import io.refloat.server.hosting.Recorded.Subject;
 import io.refloat.server.lifecycle.Lifetime;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -390,33 +392,6 @@ public final class FileReports {
         environment.sleep(BETWEEN_TRIES.after(failures, environment.random()));
       }
     }
-  }
-
-  /**
-   * @param shards empty if it may concern any
-   * @param epochs those whose files or edits it reports
-   */
-  private record Subject(List<Long> shards, List<Long> epochs) {
-    static final Subject ANY = new Subject(List.of(), List.of());
-
-    static <T> Subject of(List<T> parts, Function<T, Long> shard, Function<T, Long> epoch) {
-      return new Subject(parts.stream().map(shard).toList(), parts.stream().map(epoch).toList());
-    }
-  }
-
-  private record Recorded(Repeat repeat, Subject subject, long nanos, AtomicLong generation) {
-    boolean concernsAnyOf(Set<Long> wanted) {
-      return repeat instanceof Repeat.Close(var close, _)
-          ? wanted.contains(close.getEpoch())
-          : subject.epochs().stream().anyMatch(wanted::contains);
-    }
-  }
-
-  /** Closes that follow each other are repeated in one call. */
-  private sealed interface Repeat {
-    record Call<R>(Function<Duration, CompletableFuture<R>> make) implements Repeat {}
-
-    record Close(ClosedEpoch close, boolean dropped) implements Repeat {}
   }
 
   private record Report(FileChange change, Consumer<Boolean> answer) {}

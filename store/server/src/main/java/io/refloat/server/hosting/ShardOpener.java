@@ -103,8 +103,11 @@ public final class ShardOpener {
   }
 
   /** For shards that this server will be given if their owner is dead. Returns at once. */
-  void prepare(PrepareRequest request) {
-    account.prepared(request);
+  void prepare(PrepareRequest whole, boolean hasJustInherited) {
+    account.prepared(whole);
+    // A recovery gets healthy servers suspected, and their drafts would double an heir's work.
+    PrepareRequest request =
+        hasJustInherited ? whole.toBuilder().clearOpens().clearManifest().build() : whole;
     // First, since other heirs may be waiting for the stretches that this one splits.
     preparer.prepare(DraftedOpens.withoutDraft(request));
     List<ShardAssignment> known =
