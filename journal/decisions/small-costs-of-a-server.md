@@ -4,7 +4,7 @@
 
 In [`twentieth`](../runs/twentieth-profiled.md) a write costs its server 155 µs, and the aim was half of that. The profile is flat, so we looked for kinds of cost and not for methods. [The beat's page](the-beat.md#under-a-shortage-it-stretches-and-reads-join-it) has the one structural change.
 
-**The aim is missed. A server with room takes 5 to 11% less, and one that is short of processors about a quarter less.**
+**The aim is missed. A server with room takes 5 to 11% less, and one that is short of processors a quarter less. On a beat of 30 ms it takes a third less than at 10.**
 
 ## How it was measured
 
@@ -36,6 +36,8 @@ No one of them can be seen in a whole server. These are their own parts of one p
 | Drafting an edit | An array of cells, and no empty trees | 4.3 | 3.4 |
 
 The gains of sending and of drafting are within that tenth, or near it. Where a connection had several calls on a stretched beat, joining them took their sending from 15.7 to 12.8.
+
+Blocked callers lost nothing. Under `drill steady --shape tiny --only single`, in turn, 64 made 5,712, 6,377 and 5,637 puts a second before, and 5,959, 6,302 and 5,951 after.
 
 **One cost grew with the cluster.** Five times a second a log's allocator asked whether it lacked a refuge, and for each of six nodes that meant two or three passes over every file node. It held the lock that each step of the log takes. It now first looks whether a refuge is far enough for any answer. With 600 nodes, in a loop on warm caches, that took 850 µs and takes 16. With the optimising compiler it is 306 and 21.
 

@@ -91,7 +91,7 @@ On 32 cores, in the last seconds of `rack-loss --shape twentieth --clients 100`,
 
 [A fixed beat of 30 ms](../runs/twentieth-profiled.md#a-longer-beat) was better on a full machine, but would be slower on any other. And a profile showed what no beat touched: there is one read to twenty writes, yet **reads were 27% of a server**, at 1.3 ms each on a robbed machine. Each woke its loop up to four times, ran code that had left the caches since the last, and had three file nodes confirm it alone.
 
-So the period is now multiplied by `Environment.slowdown`, up to three times and to 60 ms. While it is stretched and writes keep it, `ReadGatherer` holds the reads that no caller waits for (`Origin.patient_reads`) until the next beat. They are admitted only then, so their confirmation still follows their arrival, and nothing about its safety has changed.
+So the period is now multiplied by `Environment.slowdown`, up to three times and to 60 ms. While it is over 10 ms, by that or by `--gather-ms`, and writes keep it, `ReadGatherer` holds the reads that no caller waits for (`Origin.patient_reads`) until the next beat. They are admitted only then, so their confirmation still follows their arrival, and nothing about its safety has changed.
 
 | option for reads | verdict |
 |---|---|
@@ -102,23 +102,27 @@ So the period is now multiplied by `Environment.slowdown`, up to three times and
 | They run on the beat's loop | Tried. They took the flow's turn from the writes, and most went on to a worker |
 | **They run on the log's loop, while the writes' question for a clock is under way** | Chosen. They get the beat's budget for a turn, or all but the first go to a worker: 12 µs a write there, against 2.6 |
 
-Two servers of one cluster ran two builds side by side, as [for the small costs](small-costs-of-a-server.md#how-it-was-measured). Figures are µs a write, and each row is one run. In the first two the stretch was forced.
+Two servers of one cluster ran two builds side by side, as [for the small costs](small-costs-of-a-server.md#how-it-was-measured). Figures are µs a write. Each cell is one run, with 3,333 writes a second unless it says otherwise. In the first four rows the stretch was forced.
 
 | | without | with | |
 |---|---|---|---|
-| a beat of 30 ms and gathered reads, in their first form | 251 | 201 | **20% less** |
-| gathered reads by themselves, on a beat of 30 ms | 222 | 206 | 7% less |
+| a beat of 30 ms and gathered reads | 136; 136 | 93; 92 | **32% less** |
+| the same in its first form, at 2,000 on robbed cores | 251 | 201 | 20% less |
+| gathered reads by themselves, on a beat of 30 ms | 119 | 97 | 19% less |
+| the same at 2,000 on robbed cores | 222 | 206 | 7% less |
 | `ddef2de0` against all of this and the small cuts, on full and robbed cores, where the beat stretched by itself | 175 | 131 | **25% less** |
-| the same on cores that were about 90% busy, where it did not | 143; 158 | 129; 141 | the small cuts alone |
+| the same at 4,500 on cores that were about 90% busy, where it did not | 143; 158 | 129; 141 | the small cuts alone |
 
-In the third row the new build had the server with 5% more writes, which flatters it by about 3%. In the first two that favoured the old way.
+So the longer beat gives about an eighth, and the reads more. In the first row the builds changed places. In the third and fifth the new one had the server with 5% more writes, which flatters it by about 3%, and in the second and fourth the old one had.
+The median write took 25 ms on a beat of 30, and 10 to 14 in runs on the usual one.
 File nodes get a third of the appends and rounds too. Both builds shared theirs, so that was not timed.
 
 **Where it gives nothing.**
 
 - Far into overload, with medians of 270 ms, two clusters took 146 and 144 µs. Such a server makes large batches by itself.
 - The slowdown begins when the timer thread waits 0.7 ms for a processor, on average over 5 s. Linux favours that thread: on cores that were 90% busy reads took 4 to 9 ms, and the beat did not stretch.
-- **So it cannot come in time for a rack's loss on separate machines.** There that thread waited 0.1 ms before the fault, and 1.5 to 4 ms for about a second. A quicker signal, such as the beat's own lateness, was not built: the usual load is about a quarter of what a busy heir's machine runs in that second, so a quarter of that is 6%, against 20 ms more for every shard's first answer.
+- It lets go as the shortage does, so it should settle with a machine nearly full, and leaves no room for a fault. To have the gain at all times takes `--gather-ms=30`. `twentieth` itself was not run with either.
+- **It cannot come in time for a rack's loss on separate machines.** There that thread waited 0.1 ms before the fault, and 1.5 to 4 ms for about a second. A quicker signal, such as the beat's own lateness, was not built: the usual load is about a quarter of what a busy heir's machine runs in that second, so a quarter of that is 6%, against 20 ms more for every shard's first answer.
 
 **The price.** `--gather-ms` is no longer a bound while processors are short. A read with a future may then wait for one period, or for two if the writes have just ceased. A client that waits for its futures is slowed for eight rounds, until `ClosedLoops` sees it. Older clients' reads never wait. `StretchedBeatTest` and `PatientReadsTest` have the cases.
 

@@ -41,8 +41,9 @@ public final class Beat {
     return !usual.isZero();
   }
 
-  public boolean isStretched() {
-    return periodNanos() > usual.toNanos();
+  /** Whether it is longer than {@link #USUAL}, by a shortage or by the operator's choice. */
+  public boolean isLong() {
+    return periodNanos() > USUAL.toNanos();
   }
 
   /** As it is just now. */

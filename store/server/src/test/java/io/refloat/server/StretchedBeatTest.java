@@ -91,6 +91,26 @@ class StretchedBeatTest {
   }
 
   @Test
+  void readsAlsoWaitForABeatThatTheOperatorHasLengthened() {
+    Testbed.run(
+        SEEDS,
+        bed -> {
+          TestServer server = bed.server("a", it -> it.withGather(ofMillis(30)));
+          var callers = new Callers(server, bed.newShardOn(server));
+          callers.write(0).join();
+
+          CompletableFuture<Got> read = callers.get(true);
+          callers.get(false).join();
+          bed.sleep(ofMillis(10));
+
+          assertThat(read).isNotDone();
+          callers.write(1).join();
+          bed.sleep(ofMillis(5));
+          assertThat(read).isCompletedWithValueMatching(Got::hasRow);
+        });
+  }
+
+  @Test
   void aReadWhoseBeatNeverComesWaitsForTwoPeriodsAtMost() {
     Testbed.runWithShard(
         SEEDS,

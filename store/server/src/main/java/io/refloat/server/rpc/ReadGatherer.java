@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.concurrent.Executor;
 
 /**
- * Keeps patient reads for the next beat of writes, while processors are short. A read that comes
- * alone finds its code cold, and has storage confirm it alone, so it costs as much as eight writes.
+ * Keeps patient reads for the next beat of writes, while that beat is long. A read that comes alone
+ * finds its code cold, and has storage confirm it alone, so it costs as much as eight writes.
  * Together they share both. See journal/decisions/the-beat.md. Thread-safe.
  */
 final class ReadGatherer {
@@ -41,7 +41,7 @@ final class ReadGatherer {
 
   /** Whether a read is one to {@link #add}. */
   boolean wants(Origin origin) {
-    return origin.getPatientReads() && beat.isStretched() && areWritesComing();
+    return origin.getPatientReads() && beat.isLong() && areWritesComing();
   }
 
   private synchronized boolean areWritesComing() {

@@ -43,6 +43,7 @@ final class ServerCommand extends NodeCommand {
       description =
           "The longest that small writes wait to share an append, if no caller is blocked on them."
               + " It stretches up to three times while processors are short."
+              + " Above 10, such reads wait too."
               + " More saves processor time in servers and file nodes. From 0 to 60. Default: 10.")
   private long gatherMillis = Beat.USUAL.toMillis();
 
