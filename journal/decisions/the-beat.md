@@ -115,7 +115,7 @@ Two servers of one cluster ran two builds side by side, as [for the small costs]
 
 So the longer beat gives about an eighth, and the reads more. In the first row the builds changed places. In the third and fifth the new one had the server with 5% more writes, which flatters it by about 3%, and in the second and fourth the old one had.
 The median write took 25 ms on a beat of 30, and 10 to 14 in runs on the usual one.
-File nodes get a third of the appends and rounds too. Both builds shared theirs, so that was not timed.
+File nodes get 43 appends a second for 109, and fewer rounds. Both builds shared theirs, so that was not timed.
 
 **Where it gives nothing.**
 
