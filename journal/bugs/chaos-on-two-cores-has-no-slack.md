@@ -141,6 +141,11 @@ Seed 415526007 at `aa20d2d4`, on three cores of a machine with a load of about 1
 
 Seed 186203552 held every promise, with a longest outage of 54.4 s, where the aim is 30. Both long outages were power cuts, and the lost racks took about 15 s. So it is still the cold start, and not admission.
 
+## Less warm-up
+
+[A fourth attempt](../decisions/warm-up-work.md) found that nine tenths of a restart's work, without load, is each JVM's warm-up, and took a fifth off it. On six fresh seeds the longest outages were then 43 to 55 s.
+**Two of the six still broke the promise,** with two writes and three long scans that took over 60 s.
+
 ## What is left
 
 **There is still no slack.** Only less work in a cold start would give it. `NewOwnerTest.soIsOneOfLargerValues` is expected to fail: with values of 4 KB, more arrives during a slow call than the credit lets be in flight.

@@ -92,6 +92,29 @@ A shard now has one object that is its entry in the table of shards, in its tabl
 So it gains 14%. Pauses took 6 to 9 s in every run, and an entry still allocates 1,130 bytes. The drill was not run again, and the target of 15 s is surely still missed.
 The collector is now the larger cost, since a file is five objects. One array of bytes for all of a shard's files would be the next step.
 
+## Fewer waits for memory
+
+We loaded the drill's log (seed 1725383136: 10,079,111 entries in 1.03 GB) into three file nodes, and restarted a real coordinator on it many times, with the options that the drill gives it on seven cores.
+Those seven were shared only with the file service, and the machine's others were busy. There were no stand-in servers, and the time runs from the launch until the coordinator is active. **The drill itself was not run to its end.**
+
+| | seconds in each run | the applying thread | all threads |
+|---|---|---|---|
+| before | 25.8, 24.5, 24.8, 23.7 | 18.3 s on average | 66 s |
+| the prefetch takes one step at a time, and fetches the files that a compaction, split or merge will look at | 23.6, 21.5 | 16.2 | 64 |
+| or: less is allocated (845 bytes an entry in a first form of this, from 1,100), and garbage is named by the change's own strings | 22.7, 24.3 | 16.9 | 60 |
+| **both** | 21.7, 17.3, 19.6 | 14.4 | 53 |
+| and shared objects for a shard's server and goal, and no comparison of ranges (dropped) | **47.8**, 19.1, 17.4 | | |
+
+The two rows with one change ran without the start-up cache, as did one run with both, which took 21.7 s. Each gives about half of the gain, which is little more than the noise.
+One more run with both took **51.5 s** under a profiler. We did not find the cause of either slow run: the same work took nearly twice the processor time. So the limit of 30 s still has little slack, and the bug stays open.
+
+**The limit.** The applying thread must meet at least one cold shard for each entry, which at 0.1 µs is 1 s, and the log can be read in about as long. Decoding takes 7 s on its own thread, so that is the floor of this design.
+
+**What stands in the way.** Pauses take 6 s, since each report of a file leaves ten objects that outlive a collection. Of the applying thread, a quarter is the prefetch, a fifth is reports of files, and a seventh is splits and merges, much of it in the tree of keys.
+It also waits a tenth of its time for the next stretch to be read and its first entry decoded. One array of bytes for a shard's files would halve the objects, but every reader of a shard's files would then pay for decoding them.
+
+From a snapshot the same coordinator was active after 3.9 and 3.8 s, against 4.3 and 3.9 before, so the drill's 3 s are missed too. That is 0.6 s for the JVM, 2 s to load the snapshot and 1 s to take over. No part of the loading is over a fifth of it.
+
 ## Test
 
 `SnapshotsTest.whatARestartMustReplayIsBoundedEvenWhileSnapshotsFail` was this bug's expected failure, and passes unchanged.

@@ -49,7 +49,7 @@ recovery what it had given to the start. It now begins after 30 s. The price is 
 | `-XX:-AOTReplayTraining`, so that rehearsed methods are not compiled at once | 0.63 s of processor time for 0.95 | The compiling only comes later. On two cores the whole return was no quicker, and often slower. |
 | Compiling six times later, or four times sooner | | Later was far worse. Sooner made no clear difference. |
 | Keeping start-up code out of the rehearsal's profiles | no quicker | The main thread lost what the compiler saved. |
-| Rewriting picocli's classes in a newer format, so that the cache may hold them | 6 to 15% less | Not worth shipping an altered library. |
+| Rewriting picocli's classes in a newer format, so that the cache may hold them | 6 to 15% less | Not worth shipping an altered library. ([We do now](warm-up-work.md).) |
 | The serial collector; no huge pages | up to a fifth less without huge pages | Neither showed in the whole return. |
 
 We also meant to delete the catalog's own way of passing calls through a follower (`LeaderRoute`), since [connections now find another way by themselves](relay.md). They do so only when the peer is silent, because a refusal
