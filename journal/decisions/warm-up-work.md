@@ -88,7 +88,7 @@ The scans asked for 700 to 4,000 rows. We think that each of their pages waits b
 The aim of 30 s is missed, and these are the measurements that show why.
 
 - **Warm-up is still 60 s of processor time,** which two cores cannot do in under 30 s. A cache for each role would spare a file node most of the 0.3 s in which it loads every role's classes. Only a cache with machine code would spare the compilers and the interpreter.
-- **Opening takes 8 to 22 s under load,** from the time's cold start, against 3 to 6 s without. Shards that are open work off their backlog meanwhile.
+- **Opening takes 7 to 22 s under load,** from the time's cold start, against 3 to 6 s without. Shards that are open work off their backlog meanwhile.
 - **Two cores hardly carry the load even when warm,** so the backlog goes slowly. While it did, in one profile at `ddef2de0`, compilers took 17%, gRPC's own code 12%, the keepers of lengths 8% without their calls, and the requests themselves about a tenth.
 - Servers' heartbeats, the coordinator's calls to them and the catalog's list of nodes are each a gRPC call of its own. To put them on shared streams needs a new cluster version, since an older peer would refuse the stream.
 - A keeper writes and syncs two files for each save. To write them in turn would halve that, but a new process would have to know which is the newer, and the files do not say.
