@@ -90,3 +90,60 @@ The first span is the last 5 or 6 s before the fault. The second lasts 4.6 and 4
 
 Before the fault, 26 to 27 cores ran while 100 to 120 threads waited. The fault hardly changes who runs: workers and pools gain 1.1 to 1.7 cores in all, and wait about 9 s for each second that they run.
 So on one machine the blackout is mostly a queue for processors that the live load has already filled.
+
+## The heirs' changes, on a load that leaves room
+
+    ./refloat drill rack-loss --shape eightieth --log-mb 64 --data-mb 50 --data-only-on-lost --clients 20 \
+      --writes-per-s 10000 --warm-up 40s --observe 4s --jvm-option=-XX:TieredStopAtLevel=4 --json
+
+`4b61eec4` has the first changes to an heir's opens and cold reads. All six runs passed, and evicted no healthy server. The path and the processor times are means over the first 90% of heirs.
+
+| build | wait, s | blackout, s | last sealed, opened, back, s | seal to last answer, s | path, ms: news, manifest, tail, queued, loading, command, first request, answer | an heir ran, ms: opening, afterwards | seed |
+|---|---|---|---|---|---|---|---|
+| `ddef2de0` | 10.8 | 0.373 | 0.137, 0.242, 0.373 | 0.236 | 139, 1, 21, 5, 4, 59, 21, 95 | 297, 388 | 750011315 |
+| `4b61eec4` | 3.1 | 0.321 | 0.123, 0.225, 0.321 | 0.198 | 124, 6, 18, 3, 6, 60, 25, 64 | 207, 294 | 57214035 |
+| `ddef2de0` | 743 | 1.260 | 0.345, 0.602, 1.260 | 0.915 | 340, 1, 125, 31, 58, 0, 126, 431 | 506, 680 | 1211829697 |
+| `4b61eec4` | 949 | 0.774 | 0.343, 0.474, 0.774 | 0.431 | 321, 1, 59, 6, 15, 5, 62, 232 | 346, 598 | 817177012 |
+| `ddef2de0` | 114 | 0.317 | 0.128, 0.228, 0.317 | 0.189 | 131, 1, 31, 2, 2, 52, 20, 55 | 228, 284 | 1870931268 |
+| `4b61eec4` | 30 | 0.428 | 0.153, 0.333, 0.428 | 0.275 | 145, 2, 29, 7, 6, 50, 42, 105 | 213, 303 | 1752762967 |
+
+**No gain in time is shown.** From the last seal to the last answer, the median is 0.275 s against the older build's 0.236, and the ranges overlap. Opening took less processor time in each pair, but those ranges overlap too.
+In the four calmer runs, heirs had loaded their shards 50 to 60 ms before their command came. Each had under 0.2 MB of tail to read in all six, so these runs say nothing of long tails.
+
+## `twentieth`, with the work on speed merged
+
+This is the command of [the sittings above](#twentieth-beside-the-last-release), without the script. `d5b2d2ea` has changes to servers, clients, admission, heirs and the coordinator, and also to the drill. All six runs passed.
+
+| build | wait, s | blackout, s | phases | p99 before, of bystanders, after, s | refused before, after | healthy evicted | µs a write: clients, servers, file nodes, control | an heir's tail, loading, answer, ms | whole run, s | seed |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `ddef2de0` | 911 | 2.89 | 0.25, 0.03, 0.73, 0.32, 1.58 | 2.83, 1.70, 1.88 | 309,334; 14,573 | 0 | 45, 108, 25, 10 | 425, 180, 584 | 179 | 404702845 |
+| `d5b2d2ea` | 1.6 | 2.73 | 0.28, 0.02, 0.38, 0.89, 1.16 | 0.83, 0.96, 0.39 | 250,880; 0 | **2** | 51, 165, 51, 19 | 63, 575, 299 | 89 | 497855740 |
+| `ddef2de0` | 4.6 | 2.15 | 0.20, 1.28, 0, 0.24, 0.44 | 1.15, 1.42, 0.64 | 43,274; 0 | 0 | 62, 157, 45, 16 | 176, 311, 445 | 91 | 2035497576 |
+| `d5b2d2ea` | 236 | 2.65 | 0.24, 0.05, 0.77, 1.06, 0.54 | 0.84, 1.32, 0.45 | 179,109; 0 | 0 | 50, 132, 36, 17 | 24, 672, 360 | 103 | 2078661204 |
+| `ddef2de0` | 237 | 2.11 | 0.21, 0.01, 0.33, 0.54, 1.02 | 0.57, 2.09, 0.54 | 331,718; 1,514 | **1** | 54, 147, 36, 15 | 125, 324, 527 | 109 | 1914134491 |
+| `d5b2d2ea` | 307 | 4.59 | 0.26, 0.19, 5.87, −3.37, 1.64 | 8.56, 8.73, 6.75 | 90,896; 0 | 0 | 59, 148, 42, 26 | 568, 327, 432 | 141 | 1381557074 |
+
+**No gain is shown, and the blackout may be longer:** its median is 2.73 s against 2.15. That is within the 1.74 to 2.93 s that `ddef2de0` had over all its nine runs, but the newer build's 4.59 s is not. Four of the six runs had a busy host.
+
+- The brownout lasted as long as it was watched in every run. A write's cost did not clearly change: 286 µs against 280 in the one quiet run of each.
+- In two runs of the newer build, heirs spent less on the tail and more on loading. We did not check whether work had only moved from one to the other.
+- The last run's phases are of no use, since its opens are negative. Its p99 before the fault is the worst of any run of version 13 on this page.
+- **Both builds evict healthy servers under this load.** Each of the four evictions whose cause we read, on this page, was for a log that had stalled for 4 to 11 s, and came 13 to 58 s before the fault. The newer build's two were on a quiet host.
+  They were servers 13, 14 and 29, and the fill goes to 15 and 30. So we guess that their logs shared file nodes with the fill. We did not trace it.
+
+## `eightieth`, with the work on speed merged
+
+    ./refloat drill rack-loss --shape eightieth --log-mb 64 --clients 100 --warm-up 25s --observe 4s --json
+
+This has a quarter of the load, which does not fill the machine. `df1a0c81` is a later merge than `d5b2d2ea`. All six runs passed, evicted no healthy server, and refused nothing after the fault.
+
+| build | wait, s | blackout, s | phases | brownout of 4 s watched | p99 before, of bystanders, after, ms | refused before | µs a write: clients, servers, file nodes, control | seed |
+|---|---|---|---|---|---|---|---|---|
+| `ddef2de0` | 23.6 | 0.551 | 0.233, 0.012, 0.147, 0.053, 0.105 | 1 | 25, 184, 20 | 8,914 | 108, 570, 85, 136 | 1450224261 |
+| `df1a0c81` | 1.4 | 0.493 | 0.182, 0.017, 0.077, 0.012, 0.204 | 1 | 27, 190, 21 | 0 | 95, 516, 71, 165 | 1406996624 |
+| `ddef2de0` | 0.6 | 0.331 | 0.180, 0.009, 0.005, 0.027, 0.109 | 1 | 23, 101, 21 | 10,875 | 99, 536, 72, 225 | 1418719674 |
+| `df1a0c81` | 9.7 | 0.557 | 0.184, 0.017, 0.213, 0.006, 0.134 | 2 | 23, 269, 23 | 3,526 | 100, 472, 84, 192 | 27558462 |
+| `ddef2de0` | 2.5 | 0.560 | 0.195, 0.032, 0.069, 0.100, 0.163 | 1 | 21, 247, 20 | 4,301 | 98, 328, 79, 196 | 650481047 |
+| `df1a0c81` | 1.0 | 0.429 | 0.199, 0.015, 0.080, 0.034, 0.098 | 1 | 23, 153, 22 | 0 | 96, 407, 72, 194 | 1760702062 |
+
+The median blackout is 0.49 s against 0.55, which is well within the older build's range. So are the servers' costs for a write. Only the refusals before the fault differ clearly: 0 to 3,526, against 4,301 to 10,875.
