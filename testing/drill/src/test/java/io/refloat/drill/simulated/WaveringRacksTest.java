@@ -141,7 +141,9 @@ class WaveringRacksTest {
           between(20, 20_000),
           () -> {
             var _ = driver.network().call(relay, WavesGrpc.getPassMethod(), wave, PATIENCE);
-            lateCommands += wave.getShared(0).getCommand().getDeadLogsCount();
+            for (var shared : wave.getSharedList()) {
+              lateCommands += shared.getCommand().getDeadLogsCount();
+            }
           });
     }
 
