@@ -33,6 +33,5 @@ These are counted by reading, for 600 servers and some hundreds of clients, in c
 
 None of this has yet been run on separate machines. In that run, these added to the load of the leaders' machine, and remain:
 
-- The coordinator took its own full link for cuts, and made about ten new connections a second to healthy servers.
 - While it did not record the time, every server marked it in the catalog, which was 300 commands a second.
 - Before the fault, 206 verdicts of slowness caused 1,983 moves, and servers of three robbed machines were evicted 16 times.

@@ -79,7 +79,19 @@ In the simulation, with 12 ms round trips and free processors, the rack of both 
 
 Ten shards cost no processor time and no bytes, which is what the plans and the feeds save. There the seal mostly ends before the mark. On real processes the second seal ended 24 to 164 ms after the first, and now there is none.
 
-FLEET
+**`drill fleet` did not confirm a gain.** These runs had 150 servers and 90,000 shards, lost both leaders, and shared five cores with other work on a machine with a load of over 100. They are seconds from the fault.
+
+| pair | build | declared | fenced | last command | followers knew the heirs |
+|---|---|---|---|---|---|
+| 300 followers, not in turn | before | 2.0 | 3.3 | 4.0 | 4.6 |
+| | after | 0.6 | 0.9 | 1.3 | 0.8 |
+| 1,000 followers, in turn | before | 0.7 | 1.2 | 1.5 | 2.2 |
+| | after | 1.0 | 1.4 | 3.3 | 6.8 |
+| the same again | before | 1.4 | 2.4 | 3.3 | 4.2 |
+| | after | 1.8 | 2.9 | 6.5 | 5.3 |
+
+A run with ten followers was as slow as the last. In those two, over 2 s passed from the suspicion to the fences, and a standby's plans then expired unused. They now count their age from the takeover, which we have not timed.
+That does not explain the second pair, where the coordinator got a quarter less processor time in each second. It needs a run on separate machines.
 
 ## What stands in the way
 

@@ -4,6 +4,7 @@ import static io.refloat.coordinator.SimulatedCluster.shardsIn;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.refloat.environment.SilenceFeed;
 import io.refloat.environment.SilentNodes;
 import io.refloat.protocol.MapUpdate;
 import io.refloat.protocol.admin.AdminGrpc;
@@ -14,6 +15,7 @@ import io.refloat.protocol.admin.SubmitRequest;
 import io.refloat.protocol.admin.WatchMapReply;
 import io.refloat.protocol.admin.WatchMapRequest;
 import io.refloat.simulation.Links.Weather;
+import io.refloat.storage.memory.Faults;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -164,6 +166,41 @@ class MapTest {
 
           followers.forEach(it -> assertThat(it.hints).hasSize(server.getShards()));
           awaitAgreement(cluster, "t", followers);
+        });
+  }
+
+  /** Only a plan that is followed brings hints. */
+  @Test
+  void aStandbysPlanDoesNotExpireBetweenItsTakeoverAndTheFence() {
+    SimulatedCluster.run(
+        1,
+        2,
+        4,
+        cluster -> {
+          List<SimulatedFollower> followers = follow(cluster, "t", 1, /* columns= */ true);
+          awaitAgreement(cluster, "t", followers);
+          cluster.sleep(Duration.ofSeconds(12));
+          cluster.world.logEntryBytes = 100;
+          SimulatedCluster.Member active = cluster.active();
+          var server = cluster.status().getServers(0);
+          var lost = Set.of(active.coordinator().address().toString(), server.getAddress());
+          var standby =
+              cluster.coordinators.stream()
+                  .filter(it -> !it.equals(active))
+                  .findAny()
+                  .orElseThrow();
+          var slowly = new Faults.Fate.Succeed(Duration.ofMillis(400), Duration.ZERO);
+          standby.storage().inject(Faults.on(Faults.Call.FENCE, "logs/", slowly));
+          SilenceFeed silence = standby.coordinator().silence();
+
+          silence.publish(new SilentNodes(lost, Set.of(), Set.of(), Set.of()));
+          cluster.sleep(Duration.ofMillis(1_850));
+          cluster.silence(active.node());
+          cluster.silence(cluster.servers.getFirst().node);
+          silence.publish(new SilentNodes(lost, lost, Set.of(), Set.of()));
+          cluster.awaitRecovered(1);
+
+          assertThat(followers.getFirst().hints).hasSize(server.getShards());
         });
   }
 
