@@ -31,7 +31,7 @@ These are counted by reading, for 600 servers and some hundreds of clients, in c
 
 ## What stands in the way
 
-None of this has yet been run on separate machines. In that run, these added to the load of the leaders' machine, and remain:
+None of this has yet been tried with 600 real servers. In that run, these added to the load of the leaders' machine, and remain:
 
 - While it did not record the time, every server marked it in the catalog, which was 300 commands a second.
 - Before the fault, 206 verdicts of slowness caused 1,983 moves, and servers of three robbed machines were evicted 16 times.

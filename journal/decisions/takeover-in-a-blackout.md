@@ -91,7 +91,9 @@ Ten shards cost no processor time and no bytes, which is what the plans and the 
 | | after | 1.8 | 2.9 | 6.5 | 5.3 |
 
 A run with ten followers was as slow as the last. In those two, over 2 s passed from the suspicion to the fences, and a standby's plans then expired unused. They now count their age from the takeover, which we have not timed.
-That does not explain the second pair, where the coordinator got a quarter less processor time in each second. It needs a run on separate machines.
+That does not explain the second pair, where the coordinator got a quarter less processor time in each second.
+
+On separate machines, at 60 servers, one loss of both leaders took 1.20 s, where an earlier run on other machines took 2.18. That build had much other work too, and ordinary losses also fell, from 1.6 to 1.9 s to about 1.1.
 
 ## What stands in the way
 
