@@ -24,7 +24,8 @@ A long queue is no proof. A burst, a pause, an outage and a caller with a large 
 
 Most of a backlog lies in the clients, so each call says how long its items have waited there, and how many requests were made since the last call. What waited for a shard or a lost call says nothing, and is never shed. No one period can count for more than 40% of the patience, so a stall or a jump is not enough. A shortfall below what the server has lately done counts a quarter, for its first 15 s.
 
-From then on an item is refused when it has waited 100 ms, at the door or at its turn. A refusal tells its client what share of new requests to send, as in RFC 7339, steered to 1.25 times what gets done.
+From then on an item is refused when it has waited too long, at the door or at its turn. At first only a refusal told its client what share of new requests to send, as in RFC 7339, steered to 1.25 times what gets done.
+[Now every reply does](overload-on-real-processes.md), and the figures on this page are of the first form.
 
 In `SheddingTest`, with a modelled processor of 200 requests a second, twice and five times that are answered at 200 a second, with either timeout. Shedding begins after 1 to 5 s, waits are then 0.11 s, the server itself refuses about 50 a second, and all is normal within 2 s of the end. With 1,000 quiet clients it refuses 410 a second, since few of them have fresh advice.
 
@@ -73,8 +74,8 @@ One run each on a busy machine, for 15 s. Every answer was right. None of them s
 
 A server that is offered more than it can do goes on at its capacity, and refuses the excess as `OVERLOADED`. It does so only for the caller and table whose queue keeps growing, and logs when that begins and ends.
 
-- It begins once that work has fallen behind by a sixteenth of the client's timeout, but by at least 1 s and at most 5 s. If the load is no higher than the server has lately managed, it allows four times as much for the first 15 s. Requests with a timeout of up to 16 s are judged apart from the others.
-- From then on a request is answered or refused after about 100 ms, or up to 1 s where a shorter wait would cost throughput. Clients are told what share to send, and refuse the rest themselves.
+- It begins once that work has fallen behind by a sixteenth of the client's timeout, but by at least 1 s and at most 5 s. If the load is no higher than the server has lately managed, it allows four times as much for the first 15 s. A higher load that fills the flow's memory is shed at 1 s. Requests with a timeout of up to 16 s are judged apart from the others.
+- From then on a request is refused once it has waited 100 ms, or up to 1 s where a shorter wait would cost throughput. Clients are told what share to send, so that the wait is half of that, and refuse the rest themselves.
 - A burst, a full window of requests, and the backlog of a pause or a recovery are not overload. Their queues do not keep growing, and are worked off.
 
 In `refloat_requests_refused_total`, the reason `shed` is for overload, and `rate_limit`, `space_limit` and `paused` are for limits.
