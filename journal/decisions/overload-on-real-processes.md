@@ -41,7 +41,7 @@ Those other pairs gave 1.25 and 0.87, 1.31 and 0.84, and 1.44 and 1.84. In three
 
 **So the gain in throughput is not shown.** What is shown is fewer timeouts, a quicker end, and 48,000 to 199,000 refusals by the server in a spell. With 100 clients and 70 s the median answer took 0.1 s, against 0.9.
 
-With 100 clients, a timeout of 3 s and costly reads at three times the capacity, 15,361 of 20,327 were refused and 264 timed out. 0.69 of the capacity was answered, on two cores that the clients shared. The recorded check with 128 clients, floods and faults held all of its 69 promises.
+Before the last tuning, with 100 clients, a timeout of 3 s and costly reads at three times the capacity, 15,361 of 20,327 were refused and 264 timed out. 0.69 of the capacity was answered, on two cores that the clients shared. The recorded check with 128 clients, floods and faults held all of its 69 promises.
 
 The changes were not timed one by one, since the noise was larger than any of them. Each has a test in `SheddingTest`, `ReadBacklogTest` or the client's `OverloadTest`. In the model, the server makes 1 to 3 refusals for each 100 answers, where the old margin meant 25.
 
