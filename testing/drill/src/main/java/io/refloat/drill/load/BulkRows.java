@@ -73,17 +73,17 @@ final class BulkRows {
   long fill(List<Shares> groups, long rowsEach, int rowBytes, Writers writers)
       throws InterruptedException {
     List<Long> rows = Collections.nCopies(groups.size(), rowsEach);
-    return fill(begin(groups, rows, rowBytes), writers, Refusals.END_THE_FILL, () -> false);
+    return fill(begin(groups, rows, rowBytes), writers, () -> false);
   }
 
-  /** The same, but it is heedless of refusals, and sends no batch once it has had enough. */
+  /** The same, but it sends no batch once it has had enough. */
   long fill(
       List<Shares> groups, List<Long> rows, int rowBytes, Writers writers, BooleanSupplier enough)
       throws InterruptedException {
-    return fill(begin(groups, rows, rowBytes), writers, Refusals.ARE_IGNORED, enough);
+    return fill(begin(groups, rows, rowBytes), writers, enough);
   }
 
-  private long fill(Written written, Writers writers, Refusals refusals, BooleanSupplier enough)
+  private long fill(Written written, Writers writers, BooleanSupplier enough)
       throws InterruptedException {
     team.agree("the rows of a fill", Integer.toHexString(written.fill.fingerprint()));
     Fill.Part part = written.partOf(team.member());
@@ -98,7 +98,7 @@ final class BulkRows {
           if (enough.getAsBoolean()) {
             written.skip(batch);
           } else {
-            written.sendBatch(table, part, batch, writers, refusals);
+            written.sendBatch(table, part, batch, writers, Refusals.END_THE_FILL);
           }
         });
     written.settle(team.gather("the end of a fill", Sent.class, List.of(written.sent())), writers);

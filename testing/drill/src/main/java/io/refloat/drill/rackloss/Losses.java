@@ -254,6 +254,9 @@ final class Losses {
     if (blackout.untilBack(0).compareTo(blackout.untilDetection()) < 0) {
       violations.add("an orphan answered its probe before any lost server was declared dead");
     }
+    if (outside.isEmpty() && blackout.recoveries().size() != blackout.victims().size()) {
+      violations.add("the coordinator does not show one recovery for each lost server");
+    }
     long deadTooSoon =
         blackout.recoveries().stream()
             .filter(it -> it.detectedNanos() < blackout.faultNanos())
