@@ -913,7 +913,7 @@ The rest are [the drill's own checks](decisions/drill-on-noisy-machines.md). "Ou
 
 | check | the change | verdict |
 |---|---|---|
-| `Load`, the error of a member's clock | 50 ms fail a run, and not 5 | **Weaker.** A limit was raised after it had failed a run. Calls are widened by the error, so a stale answer of up to 100 ms between two members could pass, where 10 could. Its reason, a read lease, no longer exists. Runs at 60 servers had 2.6 to 7.0 ms |
+| `Load`, the error of a member's clock | 50 ms fail a run, and not 5 | **Weaker, and put back to 5 ms.** A limit was raised after it had failed a run. Calls are widened by the error, so a stale answer of up to 100 ms between two members could pass, where 10 could. Its reason, a read lease, no longer exists. Runs at 60 servers had 2.6 to 7.0 ms, so some will end as undecided |
 | `Backlog`, and data at rest outside | A batch that failed whole no longer ended the fill | **Weaker, in local runs too, and put back.** A timeout is an excused failure, and a fill's writes are not in the record. So a shard could be away for minutes before the first traffic, and pass |
 | `Recoveries` | It waits for those that exist, and not for one of each lost server | **Weaker, and put back for local runs.** Outside, a recovery that is not shown takes its server's verdict and count of orphans out of the checks |
 | `OutsideSite`, the return | A tenth of the rack may be late, if it is back by the end | **Weaker, and still so.** Such a run passes, whatever `--return-wait` says. In `lifetime` only the target for balance bounds them. No answer depends on it |

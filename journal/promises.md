@@ -94,7 +94,7 @@ The record ends with a scan of the whole table. The checks are in `io.refloat.dr
 | `WHOLE_BACKUP` | [A restored backup](../docs/operating/backups.md) has whole rows, and every write acknowledged before it began (D) | a row or a count that is not as it was then | `FileTrial` |
 | `WHOLE_BULK_LOAD` | [A bulk load](../docs/using/bulk-load.md) shows wholly or not at all, at one instant, above earlier writes and below later ones (D) | a row that lacks it after another has shown it; a cell of an abandoned load; a wrong row afterwards | `FileTrial` |
 | `VALID_REQUEST` | A valid request may be delayed or pushed back (B), but is never called wrong (P) | `INVALID`, `NOT_FOUND` or `INTERNAL` for a table and family that exist; `STORAGE_FULL` before the drill has filled the disks | `Ledger` |
-| `DECIDED` | None: the checker could not decide a row within its bounds, or a machine's clock may have been over 50 ms out | It is reported as a violation, never passed | `OrderSearch`, `Load` |
+| `DECIDED` | None: the checker could not decide a row within its bounds, or a machine's clock may have been over 5 ms out | It is reported as a violation, never passed | `OrderSearch`, `Load` |
 
 ## The whole data model
 
@@ -233,7 +233,7 @@ These come from [tenants.md](../docs/operating/tenants.md), [security.md](../doc
 - A doubled increment, if another on that counter ended unknown and in truth never happened.
 - A put applied twice under one timestamp with nothing in between, which no reader can tell.
 - That two operations were interleaved inside, if the result is one that a serial order gives.
-- Across machines, a violation briefer than the error between their clocks, which is at most 50 ms for each, and has been about 5. `rack-loss` reports it as `probe.clock_error_ms`.
+- Across machines, a violation briefer than the error between their clocks, which is at most 5 ms for each. `rack-loss` reports it as `probe.clock_error_ms`.
 - How long an outage would have been, in time that a drill excuses. Chaos excuses the time in which its faults leave too little to serve
   with, a fifth to a third of a run, and with it any request that was waiting then. The simulation excuses its 20 s of random faults, and demands
   service after them. `drill witness` excuses no fault. No drill counts the time of its own scans of the whole table.

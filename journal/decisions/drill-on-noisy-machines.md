@@ -12,7 +12,7 @@ Three runs at 60 servers then failed in three more ways, though the store did no
 | The balancer moved shards to or from the rack | Probed the wrong ones, and failed | Each member follows the map, and plants canaries as a shard arrives |
 | One call to a doomed server failed | Called it dead, and ended | It asks again. Only the coordinator's word is death |
 | Two members were slow | The fill waited | What they leave is dealt out again |
-| A clock was known to 5.46 ms | Failed the run | Calls are widened by the bound, as they always were. The limit is a read lease, 50 ms |
+| A clock was known to 5.46 ms | Failed the run | It still does. A limit of 50 ms [was taken back](../changed-checks.md#with-a-drill-for-noisy-machines) |
 | A later step failed | No figures at all | Each loss prints its times at once, and its figures as the rack returns |
 
 ## Which shards are the orphans

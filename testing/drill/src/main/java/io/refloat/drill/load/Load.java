@@ -60,8 +60,8 @@ public final class Load implements AutoCloseable {
   private static final int STRAIGHT_ROWS = 4;
   private static final int CHECK_THREADS = 8;
 
-  /** A read lease. Calls are widened by the error, which hides any violation that is shorter. */
-  private static final Duration WORST_CLOCK_ERROR = Duration.ofMillis(50);
+  /** Calls are widened by the error, which hides any violation that is shorter. */
+  private static final Duration WORST_CLOCK_ERROR = Duration.ofMillis(5);
 
   private final Environment environment;
   private final RefloatClient client;

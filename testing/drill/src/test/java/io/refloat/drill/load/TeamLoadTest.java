@@ -191,7 +191,7 @@ class TeamLoadTest {
   @ParameterizedTest
   @EnumSource(names = "LOSES_A_PUT")
   @NullSource
-  void aClockKnownOnlyToSomeMillisecondsWidensTheCheckAndFailsNothing(@Nullable Flaw flaw) {
+  void aClockKnownToWorseThanFiveMillisecondsFailsButBlamesNoRow(@Nullable Flaw flaw) {
     run(
         1,
         flaw,
@@ -201,8 +201,10 @@ class TeamLoadTest {
           if (it.team.member() == 1) {
             assertThat(it.team.clockError()).isGreaterThan(ofMillis(5));
           }
+          List<Promise> broken =
+              flaw == null ? List.of(Promise.DECIDED) : List.of(Promise.DECIDED, flaw.caughtBy);
           assertThat(it.load.verify().violations().stream().map(Violation::promise).distinct())
-              .isEqualTo(flaw == null ? List.of() : List.of(flaw.caughtBy));
+              .containsExactlyInAnyOrderElementsOf(broken);
         });
   }
 
