@@ -80,6 +80,7 @@ The rest of this page lists every decision, by area.
 - [Putting data at rest](decisions/data-at-rest.md)
 - [Loading an orphan before its command](decisions/opening-before-the-command.md)
 - [The blackout around the opens](decisions/after-the-opens.md)
+- [From an heir's draft to its first answers](decisions/cold-heirs.md)
 - [Telling hundreds of servers of a lost rack](decisions/recovery-waves.md)
 
 ## Procedures and the coordinator
@@ -99,6 +100,7 @@ The rest of this page lists every decision, by area.
 - [Draining a server, and restarting every node](decisions/drain.md). A durable mark, and ordinary moves.
 - [A thousand clients follow the shard map](decisions/scale-shard-map.md). One feed for each table.
 - [Shard maps for thousands of clients](decisions/maps-for-thousands.md)
+- [A client at 600 servers](decisions/client-at-600-servers.md)
 - [One held call for all of a client's tables](decisions/one-watch-for-each-client.md)
 - [The procedure log is written twice](decisions/twin-log.md). The state outlives any three disks.
 - [A successor that is warm and connected](decisions/warm-successors.md)
@@ -171,6 +173,7 @@ The rest of this page lists every decision, by area.
 - [Patient writes are read on a beat](decisions/the-beat.md)
 - [A beat's writes are run as one call](decisions/merged-calls.md)
 - [Small frames pass Netty's pipeline by](decisions/direct-sockets.md), with a write's roofline and the JVM's options
+- [The small costs of a server](decisions/small-costs-of-a-server.md), and why the rest stays
 - [A busy client looks at patient writes on a tick](decisions/client-ticks.md), and what 600 servers cost it
 
 ## Memory and overload
@@ -184,6 +187,7 @@ The rest of this page lists every decision, by area.
 - [Chaos on two cores, first attempt: four causes, and no slack](decisions/starved-backlog.md)
 - [Chaos on two cores, second attempt: count the calls, and start a backlog slowly](decisions/starved-restart.md). *The slow start has been removed.*
 - [Chaos on two cores, third attempt: know when processors are short](decisions/cpu-pressure.md)
+- [Chaos on two cores, fourth attempt: a restart is the warm-up of its JVMs](decisions/warm-up-work.md)
 - [Why shards stayed away after faults had healed](decisions/liveness-after-faults.md)
 - [One link at a time](decisions/liveness-one-link-at-a-time.md)
 - [Cutting a very hot shard many ways](decisions/hot-shards.md)
@@ -191,8 +195,11 @@ The rest of this page lists every decision, by area.
 - [Limits across the whole cluster](decisions/cluster-wide-limits.md)
 - [Pacing bulk work by the harm that it does](decisions/pacing-bulk-work.md)
 - [Shedding at the server, by how long work has waited](decisions/shedding.md)
+- [Overload on real processes](decisions/overload-on-real-processes.md): advice in every reply, and a recovery that passes its heir's backlog
 - [Moving shards off a slow server](decisions/slow-servers.md)
 - [Heirs and moves on a noisy cluster](decisions/heirs-on-a-noisy-cluster.md)
+- [A takeover in the middle of a blackout](decisions/takeover-in-a-blackout.md)
+- [A coordinator whose own link is full](decisions/a-half-deaf-coordinator.md)
 
 ## Files and compaction
 
@@ -270,5 +277,6 @@ The rest of this page lists every decision, by area.
 - [A probe that can show half a second](decisions/drill-cheap-probe.md)
 - [The main job on the tables that a metrics company has](decisions/drill-real-tables.md)
 - [One drill on many machines](decisions/drill-members.md)
+- [A drill that reaches its fault on noisy machines](decisions/drill-on-noisy-machines.md)
 - [When chaos may excuse a refusal for lack of room](decisions/excusing-full-disks.md)
 - [A fleet with its files, on one machine](decisions/fleet-with-files.md)

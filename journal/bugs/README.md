@@ -638,3 +638,4 @@ These have the most to teach:
 |  | [Two restores counted on the same space](restores-counted-on-the-same-space.md) | fixed |
 |  | [Two commands said that they had changed nothing](commands-denied-their-effect.md) | fixed |
 |  | [Low priority changed nothing beside one other caller](low-priority-changed-nothing.md) | fixed |
+|  | [A server's repeats to a new coordinator kept a shard closed](repeats-kept-a-shard-closed.md) | fixed |

@@ -6,7 +6,7 @@ Begin with these:
 
 | to learn | read |
 |---|---|
-| how a rack's loss goes at the full 600 servers | [Separate machines at version 8](separate-machines-at-version-8.md) |
+| how a rack's loss goes at the full 600 servers | [600 servers, with clients](six-hundred-servers-with-clients.md) |
 | how requests compare with HBase's | [Everyday requests at version 8](requests-at-version-8.md) |
 | what correctness cost in speed | [What the fixes up to `05d086c6` cost](cost-at-the-close.md) |
 | where further bugs may be | [The leads at version 8, and what came of them](leads-at-version-8.md) |
@@ -29,6 +29,7 @@ In older pages, "the last round" means the fixes that followed `0c425d1a`.
 - [Where the processors of `twentieth` go](twentieth-profiled.md)
 - [Thirty servers at the close](thirty-servers-at-the-close.md), on separate machines
 - [600 servers, with clients](six-hundred-servers-with-clients.md): a tenth, and the full size before and after
+- [Builds timed in turn, at version 13](timed-in-turn-at-version-13.md)
 - [Where a recovery's time goes](where-the-time-goes.md), on separate machines
 - [The fleet at full size, at version 12](fleet-at-version-12.md)
 - [The figures at the close](figures-at-the-close.md)
