@@ -637,5 +637,6 @@ These have the most to teach:
 |  | [An owner undid its way past its limit on space](owner-undid-its-way-past-its-space.md) | fixed |
 |  | [Two restores counted on the same space](restores-counted-on-the-same-space.md) | fixed |
 |  | [Two commands said that they had changed nothing](commands-denied-their-effect.md) | fixed |
+|  | [The first flush of an outage was not noted, and writes stopped](first-flush-of-an-outage-was-not-noted.md) | fixed |
 |  | [Low priority changed nothing beside one other caller](low-priority-changed-nothing.md) | fixed |
 |  | [A server's repeats to a new coordinator kept a shard closed](repeats-kept-a-shard-closed.md) | fixed |

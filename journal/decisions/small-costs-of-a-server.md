@@ -28,7 +28,7 @@ No one of them can be seen in a whole server. These are their own parts of one p
 |---|---|---|---|
 | Taking in a file node's clock | Loops for streams and chains of `Optional`. A decision looks at all anchors only if one can have lapsed | 7.5 | 2.1 |
 | Building answers | The single puts of a beat share one reply and its bytes. Their sizes are noted while the request is in the cache | 8.7 | 6.0 |
-| Polls | `MemtableCompactor` looks twice a second unless the log grows fast. `FlushNoteWriter` walks the shards only while a report is unanswered | 3.4 | 1.3 |
+| Polls | `MemtableCompactor` looks twice a second unless the log grows fast. The figure includes a shortcut in `FlushNoteWriter` that was undone, and was not taken again | 3.4 | 1.3 |
 | The plan of a read | A list for a tree of families, and no sorting of one column | 3.2 | 1.2 |
 | Records as keys | `equals` and `hashCode` are spelled out for seven. A record's own go through method handles | 2.6 | 0.9 |
 | Sending answers | Several for one connection are joined, and pass Netty by | 14.6 | 13.3 |
@@ -47,6 +47,7 @@ Blocked callers lost nothing. Under `drill steady --shape tiny --only single`, i
 |---|---|
 | The parallel collector, for its cheaper barriers | 173 µs against 173. The loops took 4% less, and collections more |
 | A cheap optimising compiler: shallow inlining, no traps or unrolling, lower thresholds, and the start-up cache's profiles | 20 to 35 s into the load, 239 µs and 103 of compiling, against 240 and 8. Local clusters keep the quick one |
+| `FlushNoteWriter` walking the shards only while a report was queued | It missed the report in flight, and [writes stopped while no coordinator ran](../bugs/first-flush-of-an-outage-was-not-noted.md). Undone. The figures above were taken with it, so they may be up to 2.1 µs too good |
 | Fewer objects | A write allocates about 13 KB, before and after. Protobuf's parser has 1.5, splitting ahead 2, and no place of ours over 0.6 |
 
 With the usual options the optimising compiler still took 37 to 59 µs a write after 75 s, which is a quarter of such a server.

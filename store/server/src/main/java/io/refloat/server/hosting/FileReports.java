@@ -90,11 +90,6 @@ public final class FileReports {
     work.raise();
   }
 
-  /** Whether any shard's report is waiting for a coordinator. */
-  public synchronized boolean areUnanswered() {
-    return !byEpoch.isEmpty();
-  }
-
   /** Blocks until a manifest is recorded; false if the incarnation has been declared dead. */
   public boolean record(RecordManifestRequest manifest) throws InterruptedException {
     return sendUntilAnswered(

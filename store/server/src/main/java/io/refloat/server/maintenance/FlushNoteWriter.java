@@ -65,8 +65,7 @@ public final class FlushNoteWriter {
       long before = environment.nanos();
       environment.sleep(environment.untilRound(interval));
       try {
-        if (host.reports().areUnanswered()
-            && trackers().anyMatch(it -> it.hasUnnotedReports(before) && nearsLimit(it))) {
+        if (trackers().anyMatch(it -> it.hasUnnotedReports(before) && nearsLimit(it))) {
           write();
         } else if (lastDeleted < lastBegun && trackers().noneMatch(FlushTracker::dependsOnNote)) {
           deleteThrough(lastBegun);

@@ -47,6 +47,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class NoCoordinatorTest {
   private static final int LOG_BYTES = 40_000;
+  private static final int SHARD_BYTES = 8_000;
   private static final int WRITES = 300;
   private static final Duration PATIENCE = Duration.ofSeconds(60);
   private static final Knobs KNOBS =
@@ -56,7 +57,7 @@ class NoCoordinatorTest {
           1,
           0,
           true,
-          new FlushThresholds(16 << 20, LOG_BYTES, 8_000, Duration.ofHours(1)),
+          new FlushThresholds(16 << 20, LOG_BYTES, SHARD_BYTES, Duration.ofHours(1)),
           250_000,
           Duration.ofMillis(3),
           Duration.ofSeconds(5),
@@ -75,6 +76,24 @@ class NoCoordinatorTest {
           outage.store.simulation.driver().sleep(Duration.ofSeconds(10));
           assertThat(outage.store.storage.list(StorageLayout.FLUSH_NOTES, "", 1_000).size())
               .isBetween(1, 2 * outage.store.servers.size());
+        });
+  }
+
+  /** Its report is the only one, and the shard takes no write that would bring a second. */
+  @Test
+  void aFirstFlushThatFillsItsShardIsNoted() {
+    Simulation.run(
+        1,
+        simulation -> {
+          var outage = new Outage(new SimulatedStore(simulation, KNOBS));
+          outage.write(1);
+          outage.coordinator.kill();
+          outage.table.write(RowChange.of("large").put("f", "q", "v".repeat(5 * SHARD_BYTES)));
+          simulation.driver().sleep(Duration.ofSeconds(5));
+
+          outage.table.write(RowChange.of("large").put("f", "q", "small"));
+
+          assertThat(outage.notes()).isNotEmpty();
         });
   }
 
