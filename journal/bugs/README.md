@@ -638,5 +638,6 @@ These have the most to teach:
 |  | [Two restores counted on the same space](restores-counted-on-the-same-space.md) | fixed |
 |  | [Two commands said that they had changed nothing](commands-denied-their-effect.md) | fixed |
 |  | [The first flush of an outage was not noted, and writes stopped](first-flush-of-an-outage-was-not-noted.md) | fixed |
+|  | [A model test ran a map's feed on its only thread, and hung](model-test-ran-a-feed-on-its-own-thread.md) | fixed |
 |  | [Low priority changed nothing beside one other caller](low-priority-changed-nothing.md) | fixed |
 |  | [A server's repeats to a new coordinator kept a shard closed](repeats-kept-a-shard-closed.md) | fixed |

@@ -141,9 +141,15 @@ public final class InstantWorld implements Environment, Network {
     throw new UnsupportedOperationException("the core's timers belong to the engine");
   }
 
+  /**
+   * A map's feed never gets its turn. It waits for the core, which has only the caller's thread to
+   * run on, and nobody follows a map here.
+   */
   @Override
   public Thread start(String name, Runnable work) {
-    answer(threadsTakeAMoment || (fencesTakeAMoment && name.startsWith("fence")), work);
+    if (!name.equals("feed-map")) {
+      answer(threadsTakeAMoment || (fencesTakeAMoment && name.startsWith("fence")), work);
+    }
     return Thread.currentThread();
   }
 
