@@ -926,3 +926,10 @@ The rest are [the drill's own checks](decisions/drill-on-noisy-machines.md). "Ou
 | `FullScan` | Parts go to whichever member is free | **As strict.** The parts are the same, and the team checks that each was done once |
 | `BulkRows` | A slow member may leave rows unsent | **As strict.** Each acknowledged row must be there, each unsent one absent, and the counts must add up |
 | `Experience`, `RowKeys`, waits of 3 s for slow servers, the heirs' times | Shorter ways to the figures | **No verdict depends on them,** but for `RowKeys`, which gives the same rows |
+
+The reader wrote the three changes that are called put back, and nobody else has read them. Two tests were changed later, after they had failed.
+
+| check | verdict |
+|---|---|
+| `WaveringRacksTest` | **As strict.** Its guard, that some command came late, looked only at a wave's first shared part, and a command may now come second. It counts all parts. The test was wrong, and its faults, seeds and assertions are the same |
+| `InstantWorld`, for `ReassignmentModelTest` | **As strict.** It no longer runs a map's feed, whose loop [hung its only thread](bugs/model-test-ran-a-feed-on-its-own-thread.md). None of its tests follows a map, so none had a feed before. Seeds, steps and assertions are the same |
