@@ -147,3 +147,22 @@ This has a quarter of the load, which does not fill the machine. `df1a0c81` is a
 | `df1a0c81` | 1.0 | 0.429 | 0.199, 0.015, 0.080, 0.034, 0.098 | 1 | 23, 153, 22 | 0 | 96, 407, 72, 194 | 1760702062 |
 
 The median blackout is 0.49 s against 0.55, which is well within the older build's range. So are the servers' costs for a write. Only the refusals before the fault differ clearly: 0 to 3,526, against 4,301 to 10,875.
+
+## `twentieth`, with a longer beat
+
+This is the command of [the sittings above](#twentieth-beside-the-last-release) on one build, `75687523`. Every second run added `--server-option=--gather-ms=30`.
+
+| `--gather-ms` | wait, s | blackout, s | phases | p50 before, ms | p99 before, of bystanders, after, s | refused before, after | µs a write: clients, servers, file nodes, control | whole run, s | seed |
+|---|---|---|---|---|---|---|---|---|---|
+| 10, the default | 57 | 3.17 | 0.20, 0.09, 1.56, 0.00, 1.31 | 93 | 0.82, 1.44, 0.61 | 126,017; 0 | 59, 148, 41, 16 | 105 | 1411116819 |
+| 30 | 598 | 7.32 | 0.25, 0.06, 1.53, 0.04, 5.44 | 157 | 1.02, 6.27, 0.82 | 625,249; 45,067 | 57, 140, 39, 23 | 139 | 397899262 |
+| 10 | 218 | 3.53, **failed** | 0.18, 0.16, 1.45, 0.06, 1.68 | 153 | 0.73, 2.20, 0.54 | 159,857; 0 | 53, 142, 43, 26 | 115 | 1194208497 |
+| 30 | 398 | 10.79 | 0.22, 0.05, 3.48, 0.50, 6.54 | 224 | 0.98, 4.95, 3.65 | 301,820; 0 | 60, 139, 39, 18 | 115 | 2020221484 |
+| 10 | 167 | 6.51 | 0.19, 0.11, 3.05, 0.00, 3.17 | 137 | 0.71, 5.05, 0.47 | 517,752; 5,411 | 58, 149, 41, 17 | 103 | 1033229842 |
+| 30 | 2.7 | 2.56 | 0.19, 0.03, 1.24, 0.01, 1.09 | 47 | 0.23, 0.98, 0.26 | 99,561; 0 | 64, 140, 37, 16 | 79 | 962241991 |
+
+**The longer beat shows no gain in the blackout:** its median is 7.32 s against 3.53. It had both the two busiest hosts and the only quiet one, so no loss is shown either. Servers and file nodes took about 5% less for a write.
+
+- **The third run failed** with one violation: "an orphan answered its probe before any lost server was declared dead". Its logs went with the machine, and we did not find whether the store or the drill was at fault. The other five passed.
+- No healthy server was evicted. The brownout lasted as long as it was watched, 8 to 18 s, in every run.
+- Three blackouts are over 6 s, which is longer than any of version 13 in the sittings above, some of which had hosts as busy.
