@@ -915,19 +915,19 @@ The rest are [the drill's own checks](decisions/drill-on-noisy-machines.md). "Ou
 |---|---|---|
 | `Load`, the error of a member's clock | 50 ms fail a run, and not 5 | **Weaker, and put back to 5 ms.** A limit was raised after it had failed a run. Calls are widened by the error, so a stale answer of up to 100 ms between two members could pass, where 10 could. Its reason, a read lease, no longer exists. Runs at 60 servers had 2.6 to 7.0 ms, so some will end as undecided |
 | `Backlog`, and data at rest outside | A batch that failed whole no longer ended the fill | **Weaker, in local runs too, and put back.** A timeout is an excused failure, and a fill's writes are not in the record. So a shard could be away for minutes before the first traffic, and pass |
-| `Recoveries` | It waits for those that exist, and not for one of each lost server | **Weaker, and put back for local runs.** Outside, a recovery that is not shown takes its server's verdict and count of orphans out of the checks |
-| `OutsideSite`, the return | A tenth of the rack may be late, if it is back by the end | **Weaker, and still so.** Such a run passes, whatever `--return-wait` says. In `lifetime` only the target for balance bounds them. No answer depends on it |
+| `Recoveries` | It waits for those that exist, and not for one of each lost server | **Weaker, and put back.** A recovery that was not shown took its server's verdict and count of orphans out of the checks |
+| `OutsideSite`, the return | A tenth of the rack may be late, if it is back by the end | **Weaker, and put back.** Such a run passed, whatever `--return-wait` said |
 | The load, outside | It rests during later moves and all fills, the table is not flushed between losses, and later warm-ups last 15 s at most. Canaries date from the rehearsal | **An easier workload, and still so.** Those moves are no longer checked under load, and a shard may have no write just before the fault. Blackouts do not compare exactly with earlier ones. Local runs are as before |
 | `Vigil` | The fault is the whole rack's silence. A shard has 70 s to answer | **As strict.** The fault is still put at the sending of the last answered call, and a later probe only lengthens the blackout. A shard that is given up is a violation, and its blackout a lower bound |
 | `MapFollower`, `Probe` | Probes follow the map until the fault | **Stricter.** A shard that came late used to go unprobed in silence. It is now a shortfall, if the drill's table is the only one |
 | `Casualties.orphansOf` | The first answer after the verdict counts. An earlier one is dropped if the coordinator counted fewer | **As strict on answers and on the blackout's end.** All tries are in the record, and only answers before the verdict are dropped. It compares counts and not shards, so one that left at the last moment can hide one that came |
-| `Casualties`, servers that were lost earlier | They are left out, if their shards were back before the others went | **As strict in `rack-loss`,** where that is a shortfall. **Weaker in `lifetime`** on a cluster given by addresses: the blackout is then that of the last servers only, and the run passes. The record's 60 s hold for all |
+| `Casualties`, servers that were lost earlier | They are left out, if their shards were back before the others went | **As strict in `rack-loss`,** where that is a shortfall. **Weaker in `lifetime`** on a cluster given by addresses, where the blackout was then that of the last servers only. That is now a violation |
 | Too little log, a server dead before the fault, 95% of the servers | Shortfalls, and not violations or errors | **As strict by the exit code** and by `as_planned`. `ok` alone no longer says that the planned run took place |
 | `FullScan` | Parts go to whichever member is free | **As strict.** The parts are the same, and the team checks that each was done once |
 | `BulkRows` | A slow member may leave rows unsent | **As strict.** Each acknowledged row must be there, each unsent one absent, and the counts must add up |
 | `Experience`, `RowKeys`, waits of 3 s for slow servers, the heirs' times | Shorter ways to the figures | **No verdict depends on them,** but for `RowKeys`, which gives the same rows |
 
-The reader wrote the three changes that are called put back, and nobody else has read them. Two tests were changed later, after they had failed.
+The reader wrote or proposed each change that puts a check back. Two tests were changed later, after they had failed.
 
 | check | verdict |
 |---|---|

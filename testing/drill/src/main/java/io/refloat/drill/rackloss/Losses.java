@@ -108,11 +108,7 @@ final class Losses {
             cacheMb,
             session.load().refusalsByCause());
     audience.accept(new Event.Measured(result));
-    long writes = session.verify().acknowledgedWrites();
-    team.gather("the servers that stayed away", String.class, site.neverReturned())
-        .forEach(
-            name -> run.violations().add(name + " was lost, and had not joined again by the end"));
-    return new Findings(writes, result);
+    return new Findings(session.verify().acknowledgedWrites(), result);
   }
 
   /** One loss, from the building of a log on the namesakes of {@code toFill} until the return. */
@@ -254,7 +250,7 @@ final class Losses {
     if (blackout.untilBack(0).compareTo(blackout.untilDetection()) < 0) {
       violations.add("an orphan answered its probe before any lost server was declared dead");
     }
-    if (outside.isEmpty() && blackout.recoveries().size() != blackout.victims().size()) {
+    if (blackout.recoveries().size() != blackout.victims().size()) {
       violations.add("the coordinator does not show one recovery for each lost server");
     }
     long deadTooSoon =

@@ -24,14 +24,12 @@ final class OutsideSite implements Site {
   private static final Duration POLL = Duration.ofMillis(500);
   private static final Duration PATIENCE = Duration.ofSeconds(3);
 
-  /** Canaries, and servers once nine tenths of the rack are back. */
-  private static final Duration FOR_THE_LAST = Duration.ofSeconds(15);
+  private static final Duration FOR_CANARIES = Duration.ofSeconds(15);
 
   private final DrillRun run;
   private final Session session;
   private final Outside outside;
   private final Duration afterTheReturn;
-  private final List<ServerStatus> late = new ArrayList<>();
   private List<ServerStatus> doomed;
   private @Nullable MapFollower map;
 
@@ -115,7 +113,7 @@ final class OutsideSite implements Site {
   public List<CompletableFuture<Fall>> lose(List<Probe> probes) throws InterruptedException {
     MapFollower follower = Objects.requireNonNull(map);
     follower.keepInStep(probes);
-    if (!Prober.giveTime(probes.stream().map(Probe::planted).toList(), FOR_THE_LAST)) {
+    if (!Prober.giveTime(probes.stream().map(Probe::planted).toList(), FOR_CANARIES)) {
       run.step("some canaries are not planted yet, which may lengthen the blackout");
     }
     List<CompletableFuture<Fall>> falls =
@@ -159,10 +157,8 @@ final class OutsideSite implements Site {
       return;
     }
     long missing = session.team().fromFirst("the rack's return", Long.class, this::awaitReturn);
-    if (areMost(missing)) {
-      run.pass(
-          afterTheReturn,
-          "the lost servers are back" + (missing > 0 ? ", but for " + missing : ""));
+    if (missing == 0) {
+      run.pass(afterTheReturn, "the lost servers are back");
     } else {
       long patience = outside.forReturn().toSeconds();
       run.violations().add(missing + " lost servers had not joined again after " + patience + " s");
@@ -178,32 +174,11 @@ final class OutsideSite implements Site {
       if (missing.removeIf(lost -> live.stream().anyMatch(it -> succeeds(it, lost)))) {
         run.step("  %d lost servers have yet to join again".formatted(missing.size()));
       }
-      if (areMost(missing.size())) {
-        deadline = Math.min(deadline, session.load().now() + FOR_THE_LAST.toNanos());
-      }
       if (missing.isEmpty() || session.load().now() > deadline) {
-        late.addAll(areMost(missing.size()) ? missing : List.of());
         return missing.size();
       }
       Thread.sleep(POLL);
     }
-  }
-
-  /**
-   * Those that the drill went on without, and that are not live even now. The first member knows.
-   */
-  @Override
-  public List<String> neverReturned() {
-    List<ServerStatus> live = late.isEmpty() ? List.of() : session.liveServers();
-    return late.stream()
-        .filter(lost -> live.stream().noneMatch(it -> succeeds(it, lost)))
-        .map(ServerStatus::getName)
-        .distinct()
-        .toList();
-  }
-
-  private boolean areMost(long missing) {
-    return missing <= doomed.size() / 10;
   }
 
   private static boolean succeeds(ServerStatus server, ServerStatus lost) {

@@ -51,6 +51,9 @@ public final class RackOutage {
     servers = site.servers();
     strike = new Strike(run, site, servers, false, _ -> {}).carryOut(warmUp);
     strike.blackout().checkAgainstPromise(run.violations());
+    for (String server : strike.blackout().casualties().lostEarlier()) {
+      run.violations().add(server + " was lost before its rack, so the blackout leaves it out");
+    }
   }
 
   /** Freezes a rack of a local cluster, and returns when its shards are back and it is dead. */

@@ -82,9 +82,4 @@ interface Site {
 
   /** Has the lost nodes return, and lets the load run on for a little. */
   void bringBack() throws IOException, InterruptedException, ExecutionException;
-
-  /** The lost servers that were too few to wait for, and are still away. */
-  default List<String> neverReturned() {
-    return List.of();
-  }
 }
