@@ -100,7 +100,7 @@ The rest of this page lists every decision, by area.
 - [Draining a server, and restarting every node](decisions/drain.md). A durable mark, and ordinary moves.
 - [A thousand clients follow the shard map](decisions/scale-shard-map.md). One feed for each table.
 - [Shard maps for thousands of clients](decisions/maps-for-thousands.md)
-- [A client at 600 servers](decisions/client-at-600-servers.md)
+- [What 600 servers cost a client](decisions/client-at-600-servers.md)
 - [One held call for all of a client's tables](decisions/one-watch-for-each-client.md)
 - [The procedure log is written twice](decisions/twin-log.md). The state outlives any three disks.
 - [A successor that is warm and connected](decisions/warm-successors.md)

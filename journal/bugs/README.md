@@ -641,3 +641,4 @@ These have the most to teach:
 |  | [A model test ran a map's feed on its only thread, and hung](model-test-ran-a-feed-on-its-own-thread.md) | fixed |
 |  | [Low priority changed nothing beside one other caller](low-priority-changed-nothing.md) | fixed |
 |  | [A server's repeats to a new coordinator kept a shard closed](repeats-kept-a-shard-closed.md) | fixed |
+|  | [A client on a saturated machine kept requests waiting for over a minute](saturated-client-waited-over-a-minute.md) | open |

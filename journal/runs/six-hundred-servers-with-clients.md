@@ -104,3 +104,93 @@ These are from the nodes' logs and each member's own.
 In the six minutes before the fault, the coordinator called servers slow 206 times and moved 1,915 shards. It evicted servers 16 times, all on three machines that lost up to half of their processors to their hosts.
 
 The tenth cost 109 core-hours and this cluster 309, of which 123 passed before the drill began.
+
+**The probes of over 20 s were probably the drill's own fault.** By the rows that they scanned, about 40 false probes of each shard had piled up on those members. That was inferred afterwards, and not reproduced. The first 11.7 to 17 s are the store's.
+
+## What was changed
+
+Each page says what its changes gave by themselves. On separate machines they ran only together.
+
+| part | its pages | the largest gain by itself |
+|---|---|---|
+| the verdict | [a coordinator whose own link is full](../decisions/a-half-deaf-coordinator.md) | With 30 ms of delay on that link, a verdict within 0.4 s where there was no quick one. Probes at rest fell from 105 a round to 45 (simulated) |
+| the takeover | [in the middle of a blackout](../decisions/takeover-in-a-blackout.md) | With one server stalled, the last fence after 267 ms in place of 706 (simulated) |
+| the opens | [cold heirs](../decisions/cold-heirs.md) | From the seal to the last open in 0.08 to 0.15 s, against 0.22 to 0.31 (three servers) |
+| the clients | [a client at 600 servers](../decisions/client-at-600-servers.md) | The news of a lost rack takes 42 ms of processor time in place of 82, and an eighth of the bare connections |
+| a backlog | [overload on real processes](../decisions/overload-on-real-processes.md) | Orphans behind an heir's backlog are answered after 1.5 to 1.9 s, against 8.2 to 8.7 |
+| a request | [the small costs of a server](../decisions/small-costs-of-a-server.md) | 5 to 10% of a server's time |
+
+## A tenth, after
+
+This is the same layout on other machines, with `df1a0c81` and the seed 9321. None of 26 million writes was lost or wrong. One lost server had 57 MB of log in place of 64.
+
+| half, nine tenths, the last | first loss | second | third, with both leaders |
+|---|---|---|---|
+| *the verdict* | 0.20 | 0.29 | 0.42 |
+| an heir has opened its shards | 0.32, 0.45, 0.52 | 0.39, 0.43, 0.53 | 0.55, 0.56, 0.57 |
+| opens are recorded, by lost server | 0.39, 0.49, 0.49 | 0.46, 0.57, 0.57 | 0.56, 0.58, 0.58 |
+| an heir's shards have all answered | 0.71, 0.92, **1.15** | 0.69, 0.84, **0.99** | 0.90, 1.05, **1.20** |
+| requests before the fault: median, p99, in ms | 19, 44 | 22, 65 | 20, 53 |
+| requests to orphans | 250, 654 | 366, 617 | 465, 829 |
+| brownout, s | 2 of 11 | 3 of 11 | 1 of 10 |
+| heirs' machines after the opens: computing, kernel, disk, stolen, idle, in percent | 51, 26, 1, 3, 20 | 40, 26, 1, 4, 29 | 33, 28, 2, 6, 31 |
+
+That is a third less than [before](#the-phases), and nearly half with both leaders. But the builds did not take turns, and these machines were calmer before the fault. Four of the first loss's last five heirs were on one machine that lost a third of its processors.
+
+## 600 servers, after
+
+The layout and the command were as before, on other machines, with `4a289b2e`, `--losses 3` and the seed 9331. The lost rack had 5 to 6 GB of log, where the user's has 80. Only its servers had data at rest, in seven to ten files a shard. Page caches were not dropped before the third loss.
+
+**The drill ran to its end, and checked 570 million acknowledged writes. It listed none as lost, doubled or stale. But it failed,** in three ways.
+
+- Two of the load's 40 machines were saturated, with under one idle core. [Their requests waited up to 70 s](../bugs/saturated-client-waited-over-a-minute.md), beginning before the faults.
+- Members' clocks were known only to 7 to 11 ms, and the drill allows 5. A stale answer of about twice that could have passed. The list of violations ends with 13 unprinted lines, which is the number of members whose clocks it had yet to name.
+- In the second and third losses "an orphan answered its probe before any lost server was declared dead". Five and two members had their last answers at the moment of the cut, so we think that the doomed servers themselves gave those. The drill then left out five and two lost servers.
+
+The drill puts the fault at the earliest moment at which any member last heard a server. A saturated member made that 5 to 18 s too early, and the drill's blackouts are 17.7, 33.1 and 19.0 s. **This table counts from when the median server was last heard.**
+
+| seconds: half, nine tenths, the last | both leaders on one surviving machine, as before | the leaders apart | with both leaders |
+|---|---|---|---|
+| shards that were probed | 17,043 | 14,513 | 14,921 |
+| a lost server was last heard | 0, 0.05, 0.09 | 0, 0.07, 0.97 | 0, 0.09, 0.27 |
+| *the verdict* | **0.51** | 1.45 | 0.95, and a coordinator at 0.96 |
+| its log is fenced | 0.69, 0.75, 1.46 | 1.49, 1.51, 1.51 | 1.06, 1.13, 1.14 |
+| an heir has its command | 0.80, 1.12, 1.62 | 1.57, 1.62, 1.75 | 1.18, 1.26, 1.32 |
+| has opened its shards | 1.08, 1.42, **2.18** | 1.79, 2.15, **2.55** | 1.84, 1.90, **1.97** |
+| opens are recorded, by lost server | 1.61, 1.95, 2.20 | 2.11, 2.38, 2.56 | 2.88, 3.12, 3.29 |
+| a shard has answered a get, a write and a scan | 1.74, 4.85, **12.6** | 2.41, 4.93, **15.5** | 3.40, 5.65, **13.5** |
+| the long tail | 7.8 | 10.6 | 7.8 |
+| times the limit | 63 | 77 | 67 |
+| the last answer of each of the 26 or 27 members that had three idle cores, from its own last hearing | 2.4, 2.9, 3.6 | 3.0, 3.9, 7.0 | 3.9, 5.5, 6.6 |
+| requests before the fault: median, p99, in ms | 58, 8,447 | 57, 3,720 | 59, 2,185 |
+| requests to orphans | 76, 12,046 | 68, 7,499 | 78, 9,899 |
+| requests to other shards | 65, 11,635 | 61, 2,027 | 66, 1,845 |
+| brownout, s | all 41 | all 49 | all 36 |
+
+The mean of the first nine tenths of about 525 heirs:
+
+| | first | second | third |
+|---|---|---|---|
+| ms that it waited for: news; the manifest, the tail and loading; its command | 770; 342; 21 | 1,510; 335; 0 | 1,030; 534; 23 |
+| then for a first request; for its answers | 73; 1,131 | 32; 965 | 765; 872 |
+| while it opened, its machine: computing, kernel and sending, disk, stolen, idle, in percent | 51, 27, 1, 5, 16 | 51, 30, 1, 5, 13 | 33, 28, 2, 5, 32 |
+| its threads ran; queued for a processor, in ms | 634; 2,819 | 388; 1,869 | 522; 982 |
+| reads of storage; ms for each | 321; 55 | 313; 59 | 407; 45 |
+
+- **The wait for the coordinator is gone.** With the leaders placed as before, the verdict came after 0.5 s in place of 7.6, and the last open was recorded after 2.2 s in place of 11.5. The coordinator took 1.9 cores before the fault, and replaced no connection in that loss. Its machine was also robbed less, by 0.6 cores, so one run cannot give all of that to the build.
+- **Up to the nine tenths, heirs' machines were busy,** as at a tenth. In the second loss one doomed server was still heard a second after the others, and the verdict needs the whole rack.
+- **The last ones were last because of who asked them.** The last heirs had no more work than others, and most of their machines had room. Their probes came from the load's saturated machines: every member that needed over 7.1 s had at most 2.3 idle cores.
+- Servers were evicted twenty times, on four machines that had stalled.
+
+The second tenth cost 19 core-hours, and this cluster 443.
+
+## What stands in the way
+
+| | the measurement that says so |
+|---|---|
+| **A client on a full machine.** It should refuse what it cannot send, but some requests wait for a minute. Until then, a run needs a third more machines for its load, or must be able to drop the slowest | The long tail of 8 to 11 s, and the p99 of 2 to 8 s before each fault |
+| **Heirs queue for processors, and compile.** Half of what a loss adds is compiling, which no flag cured. Four heirs on eight cores are also half of what [we advise](../../docs/operating/sizing.md#machines) | In a plain loss their threads queue over four times as long as they run, and a read takes 55 ms on a network of 2 |
+| **A successor is slow to record opens and to tell the clients** | With both leaders, 0.77 s from the opens to a first request, and over 1 s until the record |
+| **A rack's verdict waits for its last machine** | 1.45 s in the second loss |
+| **Robbed machines are evicted and refilled again and again** | 16 and 20 evictions in the two runs |
+| **The drill believes its slowest member** about the time of the fault, and takes its time from the first member, which also carries load | A fault that was 18 s early, and clocks of 11 ms |
