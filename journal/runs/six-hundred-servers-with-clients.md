@@ -137,6 +137,10 @@ This is the same layout on other machines, with `df1a0c81` and the seed 9321. No
 
 That is a third less than [before](#the-phases), and nearly half with both leaders. But the builds did not take turns, and these machines were calmer before the fault. Four of the first loss's last five heirs were on one machine that lost a third of its processors.
 
+### In turn, on the same machines
+
+[One full machine](timed-in-turn-at-version-13.md) shows no gain. So is that third the build's, or the machines'? Only both builds on one cluster can say.
+
 ## 600 servers, after
 
 The layout and the command were as before, on other machines, with `4a289b2e`, `--losses 3` and the seed 9331. The lost rack had 5 to 6 GB of log, where the user's has 80. Only its servers had data at rest, in seven to ten files a shard. Page caches were not dropped before the third loss.
