@@ -166,3 +166,23 @@ This is the command of [the sittings above](#twentieth-beside-the-last-release) 
 - **The third run failed** with one violation: "an orphan answered its probe before any lost server was declared dead". Its logs went with the machine, and we did not find whether the store or the drill was at fault. The other five passed.
 - No healthy server was evicted. The brownout lasted as long as it was watched, 8 to 18 s, in every run.
 - Three blackouts are over 6 s, which is longer than any of version 13 in the sittings above, some of which had hosts as busy.
+
+## `twentieth`, at the end of the work on speed
+
+This is the same command with no option, on the last release and on `4a289b2e`. Each run had a limit of 330 s.
+
+| build | wait, s | blackout, s | phases | brownout, s | p99 before, of bystanders, after, s | refused before, after | µs a write: clients, servers, file nodes, control | whole run, s | seed |
+|---|---|---|---|---|---|---|---|---|---|
+| `4aec7cd4` | 67 | 3.89, **failed** | 0.20, 0.32, 0.68, 0.39, 2.31 | 11 | 24, 37, 30 | not reported | 165, 207, 57, 24 | 263 | 280039352 |
+| `4a289b2e` | 2.1 | 2.59 | 0.19, 0.04, 1.29, 0.12, 0.95 | 9 | 1.86, 2.19, 0.35 | 47,986; 0 | 61, 159, 47, 19 | 88 | 184217684 |
+| `4aec7cd4` | 14.5 | **stopped** | | | | | | over 330 | |
+| `4a289b2e` | 1.5 | 1.83 | 0.19, 0.02, 1.02, 0.03, 0.58 | 7 | 0.69, 1.02, 0.43 | 190,652; 0 | 60, 158, 44, 17 | 89 | 1860581674 |
+| `4aec7cd4` | 4.7 | 7.26, **failed** | 0.19, 0.37, 0.24, 2.20, 4.26 | 22 | 3.87, 6.25, 7.83 | not reported | 107, 140, 34, 15 | 220 | 1369574589 |
+| `4a289b2e` | 0.4 | 1.16 | 0.17, 0.04, 0.63, 0.01, 0.31 | 7 | 0.32, 0.70, 0.29 | 277,682; 0 | 59, 155, 46, 18 | 80 | 1999366270 |
+
+**The newer build passed all three runs, with a median blackout of 1.83 s.** The older one passed none, and its two runs with figures had 3.89 and 7.26 s. The newer build had the quieter host in each pair.
+
+- Both failures were for requests that had no answer within 60 s. We saw only the first six violations of each. The stopped run gave no figures and no verdict.
+- **A write is not much cheaper:** 278 to 287 µs, against 296 in the older build's one quiet run. The clients' part has nearly halved, and the nodes' has grown.
+- The newer build's median latency before the fault was 67, 58 and 52 ms. It refused requests before the fault in every run, so the load still fills the machine.
+- The brownout lasted as long as it was watched, and no healthy server was evicted, in all five runs with figures.
