@@ -141,6 +141,22 @@ That is a third less than [before](#the-phases), and nearly half with both leade
 
 [One full machine](timed-in-turn-at-version-13.md) shows no gain. So is that third the build's, or the machines'? Only both builds on one cluster can say.
 
+They took turns twice, with `--log-mb 16 --warm-up 45s` and a new cluster each time. There was no time for a third pair. None of 29 million writes was lost or wrong. In every run only three of the four doomed servers had shards, which we did not trace.
+
+| seeds 9341; 9342 | the store of `ddef2de0` | `4a289b2e` |
+|---|---|---|
+| the verdict, s | 0.20; 0.24 | 0.18; 0.19 |
+| the median server's opens are recorded | 0.60; 0.44 | 0.37; 0.32 |
+| half of the shards have answered | 0.65; 0.50 | 0.51; 0.47 |
+| nine tenths | 0.81; 0.65 | 0.62; 0.57 |
+| **the last** | **0.94; 0.83** | **0.75; 0.95** |
+| the median request to an orphan, ms | 368; 289 | 272; 194 |
+| the p99 of requests to other shards, ms | 433; 232 | 260; 147 |
+| brownout, s | 7; 4 | 10; 1 |
+| stolen from the heirs' machines, in percent | 9; 4 | 1; 2 |
+
+**The blackout shows no gain, so most of that third was the machines'.** The new build was ahead up to the nine tenths in both pairs, but it also had the calmer hosts. At this size the last heir sets the figure, and nothing that we changed moves it.
+
 ## 600 servers, after
 
 The layout and the command were as before, on other machines, with `4a289b2e`, `--losses 3` and the seed 9331. The lost rack had 5 to 6 GB of log, where the user's has 80. Only its servers had data at rest, in seven to ten files a shard. Page caches were not dropped before the third loss.
@@ -186,7 +202,7 @@ The mean of the first nine tenths of about 525 heirs:
 - **The last ones were last because of who asked them.** The last heirs had no more work than others, and most of their machines had room. Their probes came from the load's saturated machines: every member that needed over 7.1 s had at most 2.3 idle cores.
 - Servers were evicted twenty times, on four machines that had stalled.
 
-The second tenth cost 19 core-hours, and this cluster 443.
+The two later tenths cost 19 and 43 core-hours, and this cluster 443.
 
 ## What stands in the way
 
